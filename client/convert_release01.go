@@ -5,9 +5,9 @@ package client
 import (
 	"fmt"
 
-	"github.com/shapeshift-sync/shapeshift/client/internal/upgrade"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
+	"github.com/shapeshift-sync/shapeshift/release01/device/upgrade"
 )
 
 // convertRelease01 takes one commit.

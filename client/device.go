@@ -181,6 +181,9 @@ func advancing(change *wire.Change) func(*Client, *Space) error {
 		if hasForgotten := c.recognise(s, news.Applied); hasForgotten || change.Author == "" {
 			c.findReapplied(s)
 		}
+		if wire.IsMark(change.Time) {
+			c.askAboutReleasedIn(s)
+		}
 		if s.showsReplica() {
 			s.shown().Advance(s.cursor(), news.Touched...)
 		} else {
@@ -274,17 +277,18 @@ func taking(step *wire.Snapshot) func(*Client, *Space) error {
 	}
 }
 
-// Outcome fails if a rejection cannot be saved. If the app were told of that and then killed, the edit would come back into its view.
-// An applied edit shows the same either way. So with no room its verdict stays in memory, and the rest of the queue can go.
 func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
+	return d.Outcomes([]wire.Run{*run}, []wire.Outcome{*outcome})
+}
+
+// Outcomes fails if a rejection cannot be saved. If the app were told of that and then killed, the edit would come back into its view.
+// An applied edit shows the same either way. So with no room its verdict stays in memory, and the rest of the queue can go.
+func (d *device) Outcomes(runs []wire.Run, outcomes []wire.Outcome) error {
 	c, rejects, isHandled := (*Client)(d), false, false
 	err := c.update(func() error {
 		isHandled = true
-		for v := range outcome.Each {
-			if e := c.edits[stamp{run.Space, run.Writer, v.Seq}]; e != nil && outcome.Status == wire.Decided {
-				c.held, rejects = slices.DeleteFunc(c.held, func(held *Edit) bool { return held == e }), rejects || v.Code != ""
-				c.decide(e, c.unlessReleased(e, v))
-			}
+		for i := range runs {
+			rejects = c.takeOutcome(&runs[i], &outcomes[i]) || rejects
 		}
 		return nil
 	})
@@ -292,6 +296,17 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 		return nil
 	}
 	return err
+}
+
+// takeOutcome gives a run's edits their verdicts, and reports whether any is rejected.
+func (c *Client) takeOutcome(run *wire.Run, outcome *wire.Outcome) (rejects bool) {
+	for v := range outcome.Each {
+		if e := c.edits[stamp{run.Space, run.Writer, v.Seq}]; e != nil && outcome.Status == wire.Decided {
+			c.held, rejects = slices.DeleteFunc(c.held, func(held *Edit) bool { return held == e }), rejects || v.Code != ""
+			c.decide(e, c.unlessReleased(e, v))
+		}
+	}
+	return rejects
 }
 
 func (d *device) Restored(epoch uint64) error {

@@ -36,6 +36,8 @@ type File struct {
 	path string
 	// lacksCommit says that bbolt may have gone back by one commit, which it does without a word if that one's header is damaged.
 	lacksCommit bool
+	// isCutShort says that the file was shorter than its header claims, and so bbolt's map of it may be too.
+	isCutShort bool
 	pageFinder
 }
 
@@ -64,7 +66,12 @@ func (f *File) open() error {
 	}
 	f.pageFinder = pageFinder{file: file}
 	f.lacksCommit = !isSoundHeader(file, 0) || !isSoundHeader(file, f.db.Info().PageSize)
-	return syncDir(filepath.Dir(f.path))
+	measure := func(tx *bbolt.Tx) error {
+		info, err := file.Stat()
+		f.isCutShort = err != nil || info.Size() < tx.Size()
+		return nil
+	}
+	return errors.Join(f.db.View(measure), syncDir(filepath.Dir(f.path)))
 }
 
 // lock opens the database. While it waits, the process that has it may put another file in its place, so it may have to begin again.
@@ -146,7 +153,7 @@ func (f *File) LoadUnpaged() (map[string][]byte, error) {
 		for key, value := range entries(b) {
 			values[string(key)], isWhole = bytes.Clone(value), isWhole && b.Get(key) != nil
 		}
-		unmap(tx)
+		f.unmap(tx)
 		isWhole = isWhole && (b.Sequence() == 0 || b.Sequence() == uint64(len(values)))
 		return nil
 	}
@@ -198,11 +205,12 @@ func (f *File) Commit(writes map[string][]byte) error {
 			}
 		}
 		if len(writes) >= unmapAfter {
-			unmap(tx)
+			f.unmap(tx)
 		}
 		return b.SetSequence(count)
 	}
 	err := catchingDamage(func() error { return f.db.Update(write) })
+	f.dropMap()
 	f.lacksCommit = f.lacksCommit && (err != nil || !repairs)
 	return err
 }

@@ -36,7 +36,7 @@ func (f *File) Page(key string) (value []byte, err error) {
 	}
 	read := func(tx *bbolt.Tx) error {
 		if f.questions++; f.questions%unmapAfter == 0 {
-			defer unmap(tx)
+			defer f.unmap(tx)
 		}
 		b := tx.Bucket(pagesBucket)
 		if b == nil {
@@ -51,6 +51,15 @@ func (f *File) Page(key string) (value []byte, err error) {
 	}
 	err = catchingDamage(func() error { return f.db.View(read) })
 	return value, err
+}
+
+// dropMap follows a commit, in which bbolt has read the neighbours of all that it wrote.
+func (f *File) dropMap() {
+	drop := func(tx *bbolt.Tx) error {
+		f.unmap(tx)
+		return nil
+	}
+	_ = catchingDamage(func() error { return f.db.View(drop) }) // it only saves memory
 }
 
 func (f *File) notePlace(b *bbolt.Bucket, key string, mapped []byte) {

@@ -50,6 +50,15 @@ func (c *Client) askAboutHeldIn(s *Space) {
 	}
 }
 
+// askAboutReleasedIn asks about the held edits that a part of a space shows as applied. Its feed has whole records, and no edits.
+func (c *Client) askAboutReleasedIn(s *Space) {
+	isOpen := lens.SetOf(c.held)
+	c.held = slices.DeleteFunc(c.heldEdits(), func(e *Edit) bool { return !isOpen[e] && s.repeatedOps(e) < len(e.edit.Ops) })
+	if len(c.held) > 0 {
+		c.session.Wake()
+	}
+}
+
 // Postpone keeps a question that cannot be answered, as in a quarantine, from holding up the queue.
 func (d *device) Postpone(run *wire.Run) bool {
 	d.mu.Lock()

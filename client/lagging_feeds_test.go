@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -189,13 +190,15 @@ func (j *journey) wrong() string {
 
 func TestAMovingJobShowsOnceAndWithAllOfTheDevicesEdits(t *testing.T) {
 	for seed := range uint64(400) {
-		if step, wrong := newJourney(t).play(rand.New(rand.NewPCG(seed, 0))); wrong != "" {
-			t.Errorf("seed %d, step %d: %s", seed, step, wrong)
+		for _, packsEvery := range []int{math.MaxInt, 1 + int(seed%12)} {
+			if step, wrong := newJourney(t).play(rand.New(rand.NewPCG(seed, 0)), packsEvery); wrong != "" {
+				t.Errorf("seed %d, packing every %d steps, step %d: %s", seed, packsEvery, step, wrong)
+			}
 		}
 	}
 }
 
-func (j *journey) play(random *rand.Rand) (step int, wrong string) {
+func (j *journey) play(random *rand.Rand, packsEvery int) (step int, wrong string) {
 	for ; step < 120; step++ {
 		space := []string{here, there, unfollowed}[random.IntN(3)]
 		switch n := random.IntN(80); {
@@ -217,6 +220,9 @@ func (j *journey) play(random *rand.Rand) (step int, wrong string) {
 			j.level()
 		default:
 			j.c = offline(j, j.storage, j.app, here, there)
+		}
+		if (step+1)%packsEvery == 0 {
+			j.c.Pack()
 		}
 		if wrong = j.wrong(); wrong != "" {
 			return step, wrong

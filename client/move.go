@@ -27,7 +27,7 @@ const maxStrangers = 5
 // errStranger may be from a captive portal, which ends, or from a proxy that will never pass the request on.
 var errStranger = errors.New("something other than a node answered")
 
-// A MoveError is the server's refusal of a move. docs/http.md lists the codes. It has none if a proxy keeps answering instead.
+// A MoveError is the server's refusal of a move. docs/reference/http.md lists the codes. It has none if a proxy keeps answering instead.
 type MoveError struct{ Code, Detail string }
 
 func (e *MoveError) Error() string { return e.Detail }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -32,10 +33,22 @@ func bundle(t testing.TB, version uint32, further ...string) schema.Bundle {
 
 func offline(t testing.TB, storage Storage, app schema.Bundle, spaces ...string) *Client {
 	c := must.Get(Open(Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true, Bundle: app, Storage: storage, Spaces: spaces}))
+	packOnlyWhenTold(c)
 	if c.Epoch() == 0 {
 		must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch}))
 	}
 	return c
+}
+
+// packOnlyWhenTold disarms a client's timer. Tests relaunch by abandoning a client, as a kill does,
+// and its timer would later pack old records into the storage of the next one.
+func packOnlyWhenTold(c *Client) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.packTimer != nil {
+		c.packTimer.Stop()
+	}
+	c.packTimer = time.AfterFunc(0, func() {})
 }
 
 func create(t testing.TB, s *Space, set fields) *Edit {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -33,6 +34,8 @@ type comeback struct {
 	signer   *auth.Signer
 	token    string
 	tablet   *client.Client
+	file     string // the tablet's
+	storage  *client.File
 	jobs     int
 	began    time.Time // of the timed part
 }
@@ -49,6 +52,7 @@ func BenchmarkReturn(b *testing.B) {
 					c := newComeback(b, max(edits/10, 20))
 					away(c)
 					c.comeBack()
+					c.quit()
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(goodLink.RoundTrip), "round-trips")
 			})
@@ -81,6 +85,17 @@ func BenchmarkReturn(b *testing.B) {
 			c.sync(c.tablet)
 			c.token = right
 		})
+		for _, second := range []string{"north:billing", "south:billing"} {
+			for _, every := range []int{2, 10} {
+				run(fmt.Sprintf("one-in-%d-to-%s", every, second), func(c *comeback) { c.editTwoSpaces(edits, every, second) })
+			}
+		}
+		run("relaunches", func(c *comeback) {
+			for range 200 {
+				c.edit(c.tablet, edits/200, "status")
+				c.relaunch()
+			}
+		})
 		run("unfollowed", func(c *comeback) {
 			for i := range edits {
 				must.Get(c.tablet.Space("north:billing").Create("jobs", fmt.Sprint("b", i), fields{"title": "Invoice"}))
@@ -107,10 +122,23 @@ func newComeback(b *testing.B, jobs int) *comeback {
 		must.Get(office.Space(homeSpace).Create("jobs", fmt.Sprint("j", i), fields{"title": "Pump"}))
 	}
 	c.sync(office)
-	config := c.config
-	config.Storage, config.Network.Trace = must.Get(client.OpenFile(filepath.Join(b.TempDir(), "tablet"))), c.trace
-	c.tablet = c.open(config)
+	c.file = filepath.Join(b.TempDir(), "tablet")
+	c.tablet = c.open(c.onDisk())
 	return c
+}
+
+func (c *comeback) onDisk() client.Config {
+	config := c.config
+	c.storage = must.Get(client.OpenFile(c.file))
+	config.Storage, config.Network.Trace = c.storage, c.trace
+	return config
+}
+
+func (c *comeback) quit() { must.Do(c, errors.Join(c.tablet.Close(), c.storage.Close())) }
+
+func (c *comeback) relaunch() {
+	c.quit()
+	c.tablet = must.Get(client.Open(c.onDisk()))
 }
 
 func (c *comeback) sign(grant auth.Grant) string {
@@ -143,6 +171,17 @@ func (c *comeback) sync(device *client.Client) {
 func (c *comeback) edit(device *client.Client, count int, field string) {
 	for range count {
 		must.Get(device.Space(homeSpace).Update("jobs", fmt.Sprint("j", rand.N(c.jobs)), fields{field: fmt.Sprintf("step %x", rand.Uint64())}))
+	}
+}
+
+// editTwoSpaces makes one in every few edits in a second space, which the tablet follows too.
+func (c *comeback) editTwoSpaces(count, every int, second string) {
+	must.Do(c, c.tablet.Follow(second))
+	must.Get(c.tablet.Space(second).Create("jobs", "invoice", fields{"title": "Invoice"}))
+	c.sync(c.tablet)
+	for range count / every {
+		c.edit(c.tablet, every-1, "status")
+		must.Get(c.tablet.Space(second).Update("jobs", "invoice", fields{"status": fmt.Sprintf("step %x", rand.Uint64())}))
 	}
 }
 

@@ -87,7 +87,7 @@ func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
 // conflict with any value that the app's version cannot show. For a form's next save, the Base is the values that it has saved.
 // Another save from the same Base may be that of a second form, so it repeats nothing and takes nothing back, even after a relaunch.
 // What it may have meant besides is listed in [Client.Rejected], for [Client.Retry] to write. It is an error if it has nothing else
-// to write, or if it changes a field in which it keeps only a part of the earlier save. docs/sdk.md has the rule.
+// to write, or if it changes a field in which it keeps only a part of the earlier save. docs/reference/sdk.md has the rule.
 func (s *Space) Edit(named ...lens.NamedOp) (*Edit, error) {
 	return s.write(func(e *pending.Edit) error {
 		_, err := s.shown().Save(e, named)

@@ -57,3 +57,25 @@ func TestMissedChangesShareCommitsIfTheStorageTakesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestTheVerdictsOfAPushShareACommit(t *testing.T) {
+	t.Parallel()
+	const edits = 100
+	w := worldOf(t, "{create: jobs, fields: {title: string}}")
+	storage := &narrowStorage{Storage: client.NewMemory()}
+	storage.maxRows.Store(math.MaxInt64)
+	ana, _ := w.open(w.config(1, storage))
+	w.sync(ana)
+	for i := range edits { // no feed brings these, so only their verdicts end them
+		must.Get(ana.Space(fmt.Sprint("north:billing-", i%2)).Create("jobs", fmt.Sprint("j", i), fields{"title": "Invoice"}))
+	}
+	storage.commits.Store(0)
+	w.sync(ana)
+	if commits := storage.commits.Load(); commits > edits/4 {
+		t.Errorf("the verdicts on %d runs took %d commits", edits, commits)
+	}
+	ana.Close()
+	if again, _ := w.open(w.config(1, storage)); len(again.Pending()) > 0 {
+		t.Errorf("%d edits are pending after a relaunch", len(again.Pending()))
+	}
+}

@@ -4,4 +4,4 @@ package client
 
 import "go.etcd.io/bbolt"
 
-func unmap(*bbolt.Tx) {}
+func (*File) unmap(*bbolt.Tx) {}

@@ -1,4 +1,4 @@
-// Package docs has no code. Its tests keep the repository's Markdown from pointing at nothing.
+// Package docs has no code. Its tests keep the repository's Markdown from pointing at nothing, and the manual short.
 package docs
 
 import (
@@ -20,7 +20,7 @@ var (
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
 	// citation is a page that a comment or a message names.
-	citation = regexp.MustCompile(`\b(?:docs|journal|spec)/[\w-]+\.md\b`)
+	citation = regexp.MustCompile(`\b(?:docs|docs/reference|journal|lab|spec)/[\w-]+\.md\b`)
 	// expectedFailure is how Vitest and node:test mark one.
 	expectedFailure = regexp.MustCompile(`\b(?:test|it)\.fails\b|\{ todo\b|\bknownBug\(`)
 )
@@ -48,8 +48,8 @@ func TestCodeCitesPagesThatExist(t *testing.T) {
 	}
 }
 
-func TestTheJournalsIndexesAreComplete(t *testing.T) {
-	for _, index := range []string{"journal/README.md", "journal/bugs/README.md"} {
+func TestTheIndexesAreComplete(t *testing.T) {
+	for _, index := range []string{"docs/README.md", "journal/README.md", "journal/bugs/README.md"} {
 		listed := append(links(t, index), index)
 		for _, page := range files(t, ".md") {
 			if path.Dir(page) == path.Dir(index) && !slices.Contains(listed, page) {
@@ -59,12 +59,34 @@ func TestTheJournalsIndexesAreComplete(t *testing.T) {
 	}
 }
 
+// Words are counted as `wc -w` does, with code and tables.
+const (
+	maxReadmeWords = 1300
+	maxGuideWords  = 45_000 // in all of docs/*.md
+)
+
+func TestTheManualIsShort(t *testing.T) {
+	words := func(page string) int { return len(strings.Fields(read(t, page))) }
+	if count := words("README.md"); count > maxReadmeWords {
+		t.Errorf("the README has %d words, and may have %d", count, maxReadmeWords)
+	}
+	count := 0
+	for _, page := range files(t, ".md") {
+		if path.Dir(page) == "docs" {
+			count += words(page)
+		}
+	}
+	if count > maxGuideWords {
+		t.Errorf("the guides have %d words, and may have %d: move rare cases to docs/reference", count, maxGuideWords)
+	}
+}
+
 func TestTheKnownIssuesListEveryExpectedFailure(t *testing.T) {
-	listed := append(links(t, "docs/known-issues.md"), links(t, "docs/limits.md")...)
+	listed := append(links(t, "docs/known-issues.md"), links(t, "docs/reference/limits.md")...)
 	for _, file := range files(t, ".go", ".js", ".mjs", ".ts", ".tsx") {
 		isKnown := strings.HasSuffix(file, "known_test.go") || strings.Contains(file, ".test.") && expectedFailure.MatchString(read(t, file))
 		if isKnown && !slices.Contains(listed, file) {
-			t.Errorf("neither docs/known-issues.md nor docs/limits.md lists %s", file)
+			t.Errorf("neither docs/known-issues.md nor docs/reference/limits.md lists %s", file)
 		}
 	}
 }

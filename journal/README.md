@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem and how we knew it, the options with their numbers, what failed, and
 why we chose as we did. Each says what was measured and what was only reasoned. The *prototypes* that some mention
-were throwaway programs, written before this repository and not kept in it.
+were throwaway programs, written before this repository and not kept in it. Its authors, readers and reviewers were all language models.
 
 If you read five, read [store as written](store-as-written.md), [why patching did not converge](why-patching-failed.md), [resolving each write once](resolving-once.md),
 [hidden ids](hidden-ids.md) and [demoting a silent voter](demotion.md).
@@ -83,6 +83,7 @@ Each entry describes the system as it was when the entry was written, figures in
 |---|---|
 | [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |
 | [A second reading of scopes](scopes-second-reading.md) | What could a user with a part of a space learn or change that was not hers, and how was each way closed? |
+| [Scopes that a restore would widen](scopes-after-a-restore.md) | How is a field that was hidden after a backup kept hidden when that backup is restored? |
 | [Serving a part of a space](scopes.md) | How can a filter hold for every version, what lets a user read her way in, and what does a part cost? |
 | [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
 | [Deciding without reading the record](marks.md) | How does a leader give the resolver's result without the record, and what does an edit cost it? |
@@ -104,7 +105,10 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Live edits](live-edits.md) | How was the CPU for a live edit halved, and why does a shard hold its writes in memory? *Partly replaced by [the leader's transactions](leader-transactions.md).* |
 | [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? *Partly replaced.* |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
+| [A backlog's writes are resolved a field at a time](batches.md) | Can a flat profile be made cheaper by doing the same work in another order? |
+| [What a full node does first](a-full-node.md) | What should give way while returning devices wait for a core, and why are hot crews slow? |
 | [The shortest backlog first](shortest-first.md) | Which return goes first when a leader is short of CPU? |
+| [How many backlogs a shard takes at once](lanes.md) | Why did a node with idle cores keep devices for a minute? |
 | [Cores that idle while work waits](idle-cores.md) | Why did overloaded nodes leave a quarter of their cores unused? |
 | [A node's fixed costs](fixed-costs.md) | How do fan-out, syncs, the collector and the rules cost less as a node gets busy, and what does that do to latency? |
 | [Beats](beats.md) | How do thin batches on many nodes come to share entries, packets and syncs, without slowing anybody who waits for each commit? |
@@ -126,6 +130,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The first work on speed, timed as a whole](first-speed-results.md) | Which gains held at full size on a quiet machine, and what became slower? |
 | [The first figures of release 0.4](second-speed-results.md) | How were they taken, and what spoiled some? |
 | [The second figures of release 0.4](third-speed-results.md) | What did the second round of speed work gain, and what stands in the way? |
+| [The last round of speed work](fourth-speed-results.md) | What did it gain on a quiet machine, and how much of that was the method? |
 | [Deciding an edit whose record is not cached](cold-records.md) | Why did an edit cost 800 µs on nodes that held 25 million records, and how does a leader read one record? |
 | [No leader starts cold](warm-leaders.md) | What does a deputy read in advance, and when is it handed a shard? |
 | [What a leader spends on an edit besides resolving it](a-backlogs-edit.md) | What do rules, unpacking, marks and tails cost in a storm, and what stands between them and their floors? |
@@ -160,6 +165,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [A replica that is away for an hour](long-absences.md) | How is the log kept for it, without slowing a start or keeping erased values? |
 | [Distant zones, and 100 nodes](distant-zones.md) | What does a round trip of 60 ms between zones cost, and does an edit cost more in a large cluster? |
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |
+| [Relieving a node that is full](full-nodes.md) | How is the load of a storm spread over uneven machines, and why did leaders keep changing? |
+| [A second reading of the rules for full nodes](full-nodes-read-again.md) | Can those rules send a device round for ever, move a shard for nothing or slow a rolling restart? |
 | [A node that is starved of CPU](starved-nodes.md) | How does a node that still sends heartbeats come to give up its shards? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
 | [Safe defaults](safe-defaults.md) | What should a node or a device do when it cannot know which cluster, store or user is meant? |
@@ -171,6 +178,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | | The question |
 |---|---|
 | [Shapes of a return](shapes-of-a-return.md) | Which ordinary backlogs were many times slower than the benchmark's, and what cured each? |
+| [Long runs for a backlog that often changes space](weaves.md) | How does such a backlog compress as a plain one does, and what is left of the depot's cost? |
 | [What the slowest shapes wait for](what-the-shapes-wait-for.md) | Why is the rest of their time the tablet's thread, and not round trips? |
 | [Kotlin and Swift over one C interface](native-libraries.md) | How do native apps reach the Go client, survive its panics, and what does that cost? |
 | [The round trips of a return](round-trips.md) | How many does a plain return take, and which could go? |
@@ -183,6 +191,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [A quick return](a-quick-return.md) | How does a real device take a backlog in time that grows only with that, and why is the queue still a row for each edit? |
 | [Sums and joins on a device](sums-and-joins.md) | How are 200,000 jobs added up without reading one, and kept up to date? |
 | [A launch that does not depend on the store](a-quick-launch.md) | How is a first page shown without reading the chunks or the queue, and what would the engine gain in a worker? |
+| [A return with no largest part](a-flat-return.md) | Where does a small return spend its time, and what did tuning gain in Node and in Chromium? |
+| [A review of the clients](review-of-the-clients.md) | Which of a return's gains were taken back, and how could a short file clear a Go app's memory? |
 | [Erasing without VACUUM](erasing-without-vacuum.md) | How does a deleted value leave a SQLite file that is not rewritten? |
 | [Where a tablet's return spends its time](a-tablets-return.md) | What did records on disk cost a return, and how fast are Chromium, Hermes and PouchDB? |
 | [Text search on a device](text-search.md) | Why does each chunk have an index of its words, in place of SQLite's FTS or a library? |
@@ -208,6 +218,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Converting devices' stores](converting-devices.md) | How does an old queue keep its meaning, when the device cannot know the server's new ids? |
 | [Records that release 0.1 had moved](records-that-had-moved.md) | How do spaces and devices that were converted alone find them, and which records can no amendment repair? |
 | [Finishing the upgrade](finishing-the-upgrade.md) | What becomes of work that was under way in 0.1, how is its reader frozen, and how long is the downtime? |
+| [The manual](the-manual.md) | How do the guides become short without losing a limit or a recovery step? |
 
 ### Testing
 
@@ -326,19 +337,23 @@ Each entry describes the system as it was when the entry was written, figures in
 | [A second reading of changed tests](changed-tests-second-reading.md) | Which planted faults do they catch, and which pass? |
 | [A third reading of changed tests](changed-tests-third-reading.md) | Which became looser, and were the old ones wrong? |
 | [A second reading of the pipelined leader](reading-the-pipelined-leader.md) | Did the fast paths lose anything, and did their tests become looser? |
+| [A second reading of the last changes to rules about data](reading-the-last-rules.md) | Could they lose, double or leak anything, and did their tests become looser? |
+| [A second reading of batches, weaves and beats](reading-batches-and-weaves.md) | Can the server's last fast paths lose, double or misjudge an edit? |
 | [Tracing four seeds](tracing-four-seeds.md) | Were the untraced failures of the resolver's laws silent wrong answers? |
 | [Dating a form](dating-a-form.md) | How does a save know which hidden values its form had seen? |
 | [A changed test of lost children](changed-lost-children.md) | Why does it now repeat an erasure from the list? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
+| [An independent check of release 0.4](independent-check-of-release-04.md) | Do the promises hold after the last fixes, on new seeds? |
+| [What the runs under faults really reach](what-the-faults-reach.md) | Which new paths does each check enter, and which judges had never seen a spoiled record? |
 
 ## Words
 
-[The architecture](../docs/architecture.md#words) explains the project's words. The journal also uses these:
+[The architecture](../docs/reference/architecture.md#words) explains the project's words. The journal also uses these:
 
 | Word | Meaning |
 |---|---|
 | Fernhollow | [The made-up inspection company](../examples/fernhollow) whose schema and traffic we test with. A *crew* shares a space, and a *depot* is a group of crews |
-| the fleet | [The load generator](../docs/fleet.md), which simulates Fernhollow's 180,000 devices |
+| the fleet | [The load generator](../lab/fleet.md), which simulates Fernhollow's 180,000 devices |
 | the storm | Its main scenario: 60,000 devices return within two minutes, with 57 million edits |
 | live edit, ack | An edit that a connected device makes, and the verdict that acknowledges it |
 | seal | To pack the newest entries of a space's log into a compressed *segment* |

@@ -26,7 +26,7 @@ A fix must make one of those four differ.
 |---|---|
 | The messages, from other nodes | Nodes that start together listen for two seconds, and [any newer node](bugs/zone-put-back-from-before-growth.md) that they can hear stops them |
 | The flags, for empty seeds | With `--found=false` they wait for their cluster. The files for systemd and Kubernetes set it, so there founding takes an operator's word, once. A bare `shapeshift serve` still founds, since it has to be told nothing on a first start |
-| The flags, for old copies | If `--seeds` lists a node that the stored map does not know, no shard starts cold until that node has answered. The same holds for [a node of another zone](bugs/old-copies-that-know-their-seeds.md), if the map has yet to spread its shards. So a cluster whose seeds span its zones, as [its guide](../docs/cluster.md#forming) advises, is safe from both cases |
+| The flags, for old copies | If `--seeds` lists a node that the stored map does not know, no shard starts cold until that node has answered. The same holds for [a node of another zone](bugs/old-copies-that-know-their-seeds.md), if the map has yet to spread its shards. So a cluster whose seeds span its zones, as [its guide](../docs/reference/cluster.md#forming) advises, is safe from both cases |
 | The messages, from devices | A device that has synced before [knows the cluster's id](cluster-id.md), and gives a second cluster nothing. Old copies have the right id. A device could report a cursor that they lack, but the client in the proof is new, and any token could then stop a shard (P17) |
 | An operator's command to found, which is not kept in the flags | It would close the first case, and not the second. Every launcher would need a further step. `--found` gives the same safety to those who take that step |
 | The clock | A long absence is also what a long power cut looks like |

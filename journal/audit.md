@@ -379,7 +379,7 @@ Short runs on three nodes with seeds 1 to 4 had no violation. Every short run si
 | 16 | A device killed at any moment, or put back to a copy | Load |
 | 17 | Power loss, failed syncs, full disks, wrong clocks, a device out of storage | No: the public surface has no way to cause them |
 | 18 | Zones, more replicas, adding and removing nodes | `remove` and `add` by hand, with no load. The rest is left to the cluster's tests |
-| 19 | Fernhollow's scale: 180,000 devices, 40,000 edits a second, its three incidents | No: [the fleet](../docs/fleet.md) measures it. Here, only their shape and a backlog of 10,000 |
+| 19 | Fernhollow's scale: 180,000 devices, 40,000 edits a second, its three incidents | No: [the fleet](../lab/fleet.md) measures it. Here, only their shape and a backlog of 10,000 |
 | | **Migrations** | |
 | 20 | Every step and type means what the guide and the specification say | Load, `stories` |
 | 21 | Files are YAML or JSON, and steps can be written in the obvious ways | `authors` |

@@ -1,12 +1,14 @@
 # Beats: thin batches on many nodes
 
+**Decision.** A busy gateway holds its live edits until the next multiple of 20 ms, and starts them together. The first design held them at the leader, after they were decided. [The second](#the-beat-moves-to-the-gateway) replaced it.
+
 ## The problem
 
 On 48 real nodes, a live edit cost 664 µs, against a target of 280. A node led five or six shards and gave 2,900 verdicts a second, in about 680 entries.
 So an entry had four edits, and each cost two appends, two acknowledgements and a share of three syncs. Peer links took 46 µs, the scheduler 28, the log 25 and Raft 14.
 [Shared entries](one-entry.md) gather only while two others are in flight, which at 500 edits a second for a shard is not long.
 
-## What we built
+## What we built first
 
 - **On a crowded node, patient edits wait for the next multiple of 30 ms by the wall clock.** All shards of all nodes then propose together, with no message to arrange it. No promise depends on the clocks.
 - **The gateway says which edits are patient:** a small push of one run, with none ahead of it, from a device that has not sent four in a row within 250 ms of their last verdicts.
@@ -37,10 +39,37 @@ In the last three rows the ack's p99 was 65, 98 and 135 ms. So half beats cost l
 **A wrong guess: that two prompt pushes in a row would be rare.** We reckoned from a device's mean rate, and expected 1.5%. But people edit in visits, with short pauses.
 A count at the leaders found 11% of rounds hurried, and each took an entry of its own. So a device now needs four, within 250 ms and not 400.
 
-## What stands in the way
+## What stood in the way
 
 **Syncs hardly fell:** the log took 2.07 s of the profiles before and 2.00 s after, where Raft's loop went from 1.33 to 0.78 and peer links from 2.24 to 1.64. By reading, a beat's entries arrive over some milliseconds, and each
 hurried one needs a sync too, so the log stays at its pace. To sync less, a follower would have to know which entries are patient.
 
 Entries, packets and syncs were 113 of the 664 µs, so even perfect beats leave over 550. By line, the real profile is flat: writes to devices take 39 µs in the kernel, and reading cold records and warming deputies about 95.
 All of applying's look-ups of a space together take about 7 µs, and growing stacks 8, so we left those. Reads from other nodes take 8, and were not batched.
+
+## The beat moves to the gateway
+
+The first design [gained nothing that showed](where-the-time-goes.md#with-twice-the-cores) on real machines. That comparison was unfair to it: the run with beats also had 7 cores a node in place of 4, and so wrote to devices 75% more often.
+It began at 1,000 applied changes a second for each core, which those nodes barely reached. But it also had two real faults.
+
+- **It shared only what follows deciding.** In a profile of nine real nodes with live edits alone, the scheduler took 55 of 576 µs, and entries, packets and syncs 51. Each edit still woke a thread at each step on its way to the leader.
+- **An edit that waited held its space,** so the next one there missed the beat. Half beats, and hurrying a round that somebody needed, were there to mend that.
+
+Now the wait comes first. All of a beat's edits are runnable at once, so they find the threads awake, and those for one space join one round. An entry that begins with such an edit gathers for 3 ms, and the leader knows nothing else of beats.
+The gateway counts its own pushes to know when it is busy, and the threshold is less than half of what it was. The leader's design is in the commit "Let late and large rounds of patient work wait for a beat too".
+
+These are two runs of each, in turn: three nodes of two cores, 12 shards, 6,000 devices with TLS and rules, small spaces and 3,000 edits a second. The machine's load was three times its cores, and the generator was 70 to 230 ms late at p99.
+**So trust the counts and the medians. These runs say nothing of the ack's p99.**
+
+| For each edit | µs | Switches of thread | System calls | Entries | Writes to peers | Median ack | Median delivery |
+|---|---|---|---|---|---|---|---|
+| No beats | 992, 1,047 | 9.3, 8.9 | 20.4, 19.7 | 0.54 | 0.62 | 19 ms | 430, 434 ms |
+| At the leader, every 30 ms | 963, 882 | 7.6, 8.4 | 17.1, 18.2 | 0.15 | 0.35 | 29, 28 ms | 442 ms |
+| **At the gateway, every 20 ms** | 845, 866 | 6.7, 6.7 | 16.9, 16.9 | 0.25 | 0.44 | 29 ms | 426, 428 ms |
+
+[An earlier trial](one-entry.md#live-edits) of starting pushes together gained nothing. It had one core a node, where no other thread is ever woken. For the same reason, beats save little on a node whose cores are all busy.
+
+## Sightings were thin batches too
+
+A node sent its sightings of devices to each home four times a second. With 48 nodes and 256 homes that is 49,000 chances a second, for what we reckon is 14,000 sightings in the storm. So nearly each had a call, a transaction and an entry, beside about 32,000 entries for all the live edits.
+On nine real nodes with 64 homes, each had 17 to 55 such calls under way at the moments that we looked. Three nodes with six homes cannot show that. A node now sends 64 batches a second, after a burst, which is 3,000 for that cluster. A sighting then waits for up to 4 s, and a node that is killed loses that much. This is reasoned, and has not been timed.

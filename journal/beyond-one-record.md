@@ -36,11 +36,11 @@ look like a collection and lose items like an array.
 
 Against the published lists, which we had from memory and not from the papers: PRISM's and InVerDa's split and merge by rows are `partition` and `union`, and their decompose and join
 on the key are `extract` with `fields` and `embed`. A join on a reference is `embed` and `unwrap`, or `from`. A copy, and a join on any
-condition, [cannot be sound](../docs/cookbook.md#what-cannot-be-done). Extracting an entity is `extract` by a `key`.
+condition, [cannot be sound](../docs/reference/cookbook.md#what-cannot-be-done). Extracting an entity is `extract` by a `key`.
 
 ## How much can be expressed
 
-*Yes* means that both versions get what the authors wanted. Each kind has a recipe in [the cookbook](../docs/cookbook.md), which runs in Go, in TypeScript, and with
+*Yes* means that both versions get what the authors wanted. Each kind has a recipe in [the cookbook](../docs/reference/cookbook.md), which runs in Go, in TypeScript, and with
 real devices on a real node. We tested one small example of each kind, and did not write out all 82.
 
 | Kind | Changes | Before | Now |

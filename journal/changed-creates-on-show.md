@@ -16,5 +16,5 @@ Its 274 failures of P12 add up too: 128 conflicts were opened after that, and 73
 
 ## Second reading
 
-A model that did not write the change found the new rule as strict: it demands one view, as the old did, and that view follows from [the promise about ids](../docs/moves.md#ids-that-clash).
+A model that did not write the change found the new rule as strict: it demands one view, as the old did, and that view follows from [the promise about ids](../docs/reference/moves.md#ids-that-clash).
 It saw the test fail both ways with the old rule, and did not judge the history of seed 51041 again.

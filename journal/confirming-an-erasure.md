@@ -67,7 +67,7 @@ erased, so it now has the space ask at once. Our first version had it mark the j
 notice, which alone has the hashes of the job's items.
 
 Two of the 16 orders still take ten seconds. In those the note itself is lost by the restore, and only a search can tie it to the job,
-as [the guide](../docs/erasure.md#a-late-edit-brings-nothing-back) says.
+as [the guide](../docs/reference/erasure.md#a-late-edit-brings-nothing-back) says.
 
 A game with seed 47 then failed in that way, and this time it left its evidence. A technician's note had been lost by the restore, and
 its job erased. Her edits to the note arrived 2.5 s before the end, and were held with their values. The same story by hand had them in

@@ -13,7 +13,7 @@ A form has two dates. What its values show was seen up to the last time that the
 A copy that may be older than all that the device remembers is as old as its record.
 
 Nothing is decided at a sync. A save asks whether it destroys a value that does not follow from those on show, and only then sends the earlier date.
-So a wrong date can cost a conflict only where a hidden value really goes. Both clients do this, in [`unseen.ts`](../js/client/src/edit/unseen.ts) and [`lower_opening.go`](../model/lens/lower_opening.go). No format or protocol changes.
+So a wrong date can cost a conflict only where a hidden value really goes. Both clients do this, in [`unseen.ts`](../js/client/src/edit/unseen.ts) and [`opening.go`](../model/lower/opening.go). No format or protocol changes.
 
 | Option | Why it lost |
 |---|---|

@@ -3,7 +3,7 @@
 > **Partly replaced** in the second core. The faults stand, but histories are now judged in another way: see [the fault suite's judge](judging-the-fault-suite.md).
 
 **Decision.** Take the server's own log as a claimed order of the edits, and verify that claim against everything that clients recorded. Inject faults into real
-processes, through the interfaces that production uses. [Testing](../docs/testing.md) says how to run the suite.
+processes, through the interfaces that production uses. [Testing](../lab/testing.md) says how to run the suite.
 
 This entry covers the suite up to `6e4d8ea`. That was before [the replication core](core.md) replaced Dragonboat, so some of the code that it names is gone. Unless it says otherwise, figures are from one shared
 32-core machine, whose load average was between 20 and 85 from other work.

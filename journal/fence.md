@@ -86,7 +86,7 @@ A lost migration moves no cursor, so a device went on reading through lenses tha
 Each catalog entry now comes with a digest of itself and all earlier entries, which the device sends back. The digest covers content
 alone, so publishing the same files again costs nobody a download.
 
-None of this replaces a new epoch. [The cluster](../docs/cluster.md#when-every-copy-is-old) lists what goes unnoticed.
+None of this replaces a new epoch. [The cluster](../docs/reference/cluster.md#when-every-copy-is-old) lists what goes unnoticed.
 
 ## Evidence
 

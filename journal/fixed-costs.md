@@ -151,8 +151,51 @@ Two things lost:
 
 **What stands in the way of 280 µs** is that the rest is flat. Outside the kernel no function has 2% of the time, and the largest are the first touches of a space, a connection or a map that has left the processor's caches since its last edit.
 
+## A third pass, from real machines
+
+Nine real nodes of 7 cores each took about 2,200 live edits a second. Their profiles gave 576 µs for each edit offered, and the kernel counted about a quarter more, which Go's profiler does not see. The tunnels took another 300 µs.
+
+| µs on all replicas | | What was done |
+|---|---|---|
+| 170 | Deciding, reading records and keeping deputies warm | Not in this pass |
+| 74 | From the gateway to the leader and back | 14 of that looked a connection's first push up, in case it had been sent before. A live push on a connection over 5 s old now skips that. Its leader may then read the receipt from the disk, so the gain is less, and was not timed |
+| 64 | Writes of changes and verdicts | In a storm the pacer's rate now falls to a quarter, and not to half. For these nodes that is 4,400 writes a second in place of 8,750, which is about what the wait of 2 s needs. With the target's 4,200 devices a core, that wait already sets the rate. Reasoned |
+| 55 | The scheduler | [Beats at the gateway](beats.md#the-beat-moves-to-the-gateway) |
+| 51 | The log, Raft and peers | The same |
+| 39 | Reading from devices | Nothing |
+| 31 | Handshakes and catching up | Nothing |
+| 27 | Applying, and handing the change to devices | Nothing |
+| 18 | The collector | Nothing |
+
+The kernel now joins the pages of the program too, which has 65 MB of code and tables. Two nodes side by side took 483 µs and 474, and with their cores exchanged 515 and 504. That is 2%, and near the noise.
+
+**Together,** old and new code ran side by side six times, on a busy machine: one node of one core each, with 4,200 devices, 910 live edits a second, and about 5,000 more of backlogs.
+That rate was below the old beats' threshold, so the old code had none. The time to synced did not differ beyond the noise.
+
+| | µs an edit, of which a seventh were live | Median ack, ms | Median delivery, ms |
+|---|---|---|---|
+| Before | 139, 127, 140, 149, 145, 134 | 17 to 27 | 590 to 619 |
+| After | 122, 119, 128, 121, 122, 122 | 28 to 36 | 565 to 684 |
+
+One run of the slice had no violation, and a live edit took 658 µs, where older code had taken 706 and 721 that hour. Its storm began with three shards on one node and one on another, and had a p99 of 36 s, so it says nothing of these changes.
+
+**The floor of system calls** on a busy node of two cores is about 5.2 for an edit: one read, 2.6 writes to devices at the pacer's rate, 0.9 on links between nodes, 0.3 for the log and 0.5 to read records. We counted 17.
+Nine of those only put threads to sleep or wake them, and a third of the nine are Go's monitor thread. It polls every 20 µs for a while after each blocking call, and took 6% of a lightly loaded node. A program cannot slow it without privileges.
+
+| What lost | Result |
+|---|---|
+| Prefetching the TLS connection and its keys ahead of the pacer's writes | 0.4% of the CPU, for reaching into the library's private fields |
+| Giving a push to the decider that finished last, whose stack is warm | Nothing. Both are in the commit "Try prefetching the memory of TLS, and reusing the warmest decider" |
+| Reading idle devices' sockets only at a beat | Not built. Go's poller still wakes for every packet unless the socket is taken from it, so we reckon 2 to 5%, and nothing on a node whose cores are busy |
+| One or two syncs for each beat, in place of three or four | Not built: about 10 µs, for a slower ack. In a storm, backlogs set the pace of syncs |
+
+**So 280 µs is not within reach of this design on these machines.** Outside deciding, no part that is left has more than a ninth, and each is a first touch of cold memory or a packet that somebody needs.
+
 ## 2,000 followers
 
 **The target of 10 s for `hot-followers.yaml` is not shown to be met.** Every follower is sent all 400,000 edits, which is 18 GB in all. With three cores for the nodes and five for the generator, the p99 was 30 s, and the generator was 33 s late.
 Its checks of replicas were cut short. The nodes used 118 CPU seconds and the generator 136, so the run needs a dozen cores or more. Writes to sockets were 27% of the nodes' time, and copying another 10%.
 No one goroutine came near a full core: deciding and publishing each took a sixth of one. Half the followers, returning over 25 s, had a p99 of 7.4 s and no violation, on three cores in all.
+
+A change that goes in parts is named by its SHA-256, which was computed again for each follower. A gateway now remembers those names. Cutting 32 KB into messages for a crew of 200 takes 0.8 ms in place of 5.8 (`BenchmarkALargeChangeToACrew`).
+Hashing was 0.6% of the CPU in a storm on real machines. This scenario has not been run again.

@@ -28,7 +28,7 @@ another value, from a second stream that changes no later edit.
 
 ## The judge
 
-It has about 700 lines. It takes each edit as its device made it, with the position in its verdict, and asks only what its author would. [The guide](../docs/fleet.md#the-judge) lists the rules.
+It has about 700 lines. It takes each edit as its device made it, with the position in its verdict, and asks only what its author would. [The guide](../lab/fleet.md#the-judge) lists the rules.
 It reads values through the lenses, so it cannot find a wrong lens. The laws of the reader cover those.
 
 We considered three sources for the outcome. A follower that reads the whole log adds load to the timed phase, and loses conflicts if it is ever sent a download. The HTTP interface

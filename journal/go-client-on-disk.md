@@ -76,7 +76,9 @@ What each step gained by itself, in single runs at a load of 50 to 350 on 32 cor
 - **Any new version or amendment drops every index,** which costs 0.3 s for each at 50,000 records. The SDK names a column by its lenses, and so keeps most.
 - **A search has no inverted index.** It is one more column of the query's index, which makes it live for nothing, and costs a pass for a rare word.
 
-## Lowering stays in `model/lens`
+## Lowering has its own package
 
-The code that turns saves into ops was to become a package of its own. The type checker counts 65 private names of the translator that it uses, among them the shapes, their fields and the fold's helpers, and 10 uses the other way.
-To move it as it is would publish the translator's insides. It first needs a narrow interface to shapes, and that has not been designed.
+The code that turns saves into ops is in [`model/lower`](../model/lower). It was first left in `model/lens`, since it used 65 private names of the translator, and the translator used 9 of its.
+Nothing now points back. The lens's graphs, formulas and versions stay private, behind five new functions, and `NamedOp` has lost five fields that only lowering used.
+The price is that `Shape`, `Field`, `Composite` and `Subject` are public, with the functions that read a record through them. A narrower interface would have meant rewriting the code, where this move could be made by the type checker.
+The tests of `model/lens` and `model/resolve` lower 114,245 edits, and the old and the new code gave the same ops and errors for all of them.

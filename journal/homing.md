@@ -23,7 +23,7 @@ That run also counted 2.1 million reconnections in 200 s, which we first took fo
 
 One rule went: a device on a dropping link offers to move again, since one move now lasts. Its tests in both clients went with it.
 
-The fleet's absent devices never connect before they leave, so the fleet writes the note that they would have. [Its guide](../docs/fleet.md#what-is-easier-than-in-the-field) says how. The gain below assumes that leaders stay put during an absence.
+The fleet's absent devices never connect before they leave, so the fleet writes the note that they would have. [Its guide](../lab/fleet.md#what-is-easier-than-in-the-field) says how. The gain below assumes that leaders stay put during an absence.
 A device whose leader has changed pays what every device paid before.
 
 ## What remembering gained

@@ -7,7 +7,7 @@ The new tests were not run against release 0.1, and most play only the main case
 ## Outcomes
 
 The numbers follow the order in that release's README. "Items" and "Records" are two files whose tests begin with those numbers. "Told" means that the user gets a conflict or a kept rejection at the time.
-[Limits](../docs/limits.md) states each limit, and [the known issues](../docs/known-issues.md) lists each open line. The known failures in that release's `promises.md` are lines 33, 34, 57, 58, 59 and 79.
+[Limits](../docs/reference/limits.md) states each limit, and [the known issues](../docs/known-issues.md) lists each open line. The known failures in that release's `promises.md` are lines 33, 34, 57, 58, 59 and 79.
 
 | | In release 0.1 | Now | Test |
 |---|---|---|---|
@@ -45,7 +45,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 32 | A create merges with a returned record | Told, as `id_taken` | [Records](../lab/bugs/late-edits-to-records.test.js) |
 | 33 | Two histories | Gone for empty disks. [A limit](alone-at-the-start.md) for old copies | [`EmptyDisksNeverFoundASecondCluster`](../internal/replication/cluster/cluster_test.go), [`APermitFoundsOneCluster`](../internal/replication/cluster/consent_test.go), [`FoundersThatArePutBackWhileCutOffAcknowledgeNothing`](../lab/sim/known_test.go) |
 | 34 | A copy of a shard keeps erased values | [A limit](bugs/copy-keeps-erased-values.md) | [`AShardIsCopiedThoughErasuresGoOnAndSaysThatItKeepsTheirValues`](../internal/shard/store/transfer_test.go) |
-| 35 | A rejected edit outlives an erasure | Gone | [`AnErasureTakesAnEditThatWasRejectedBeforeItsRecordWasMadeAgain`](../internal/ops/erasure/random_test.go) |
+| 35 | A rejected edit outlives an erasure | Gone | [`AnErasureTakesAnEditThatWasRejectedBeforeItsRecordWasMadeAgain`](../internal/services/erasure/random_test.go) |
 | 36 | A moved item's values stay in its first record | **Open**. The erasure is refused, and names that record | [`moved-item-outlives-erasure`](../lab/bugs/moved-item-outlives-erasure.test.js) |
 | 37 | A field of items cannot be erased | Gone | [`field-of-item-cannot-be-erased`](../lab/bugs/field-of-item-cannot-be-erased.test.js) |
 | 38 | A move out of a busy array is rejected | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
@@ -67,7 +67,7 @@ The numbers follow the order in that release's README. "Items" and "Records" are
 | 54 | Firefox loses a file | **Open** | [of an edit takes no other row with it](../js/client/test/engines/engines.test.ts) |
 | 55 | A stopped page blocks WebKit | **Open** | [a page that stops holds up no other](../js/client/test/engines/engines.test.ts) |
 | 56 | An array outgrows a rule | Gone | [Items](../lab/bugs/late-edits-to-items.test.js) |
-| 57 | Erasures starve edits during a copy | [A limit](bugs/erasures-starve-edits-during-a-copy.md) | [`ANewErasureIsRefusedWhileACopyOfAnyShardIsOutpaced`](../internal/ops/erasure/paced_test.go) |
+| 57 | Erasures starve edits during a copy | [A limit](bugs/erasures-starve-edits-during-a-copy.md) | [`ANewErasureIsRefusedWhileACopyOfAnyShardIsOutpaced`](../internal/services/erasure/paced_test.go) |
 | 58 | Two nodes of three wait | [A limit](two-of-three.md) | [`TwoNodesOfThreeServeAlthoughOneHadLostItsVote`](../lab/sim/known_test.go) |
 | 59 | A refusal waits for a voter | Taken for open, and [later found to be gone](bugs/refusal-waits-for-a-voter.md) | [`AnInvalidCommandIsRefusedWhileAVoterIsSilent`](../internal/node/cutoff_test.go) |
 | 60 | A retry is hidden after a restore and two moves | Gone | [such a retry shows before it has been applied](../js/client/test/moves.test.ts) |
@@ -119,7 +119,7 @@ Of those, 168 passed, 4 failed and 22 could not do their steps. **Three were reg
 | `applied-but-half-rejected`, `forwarded-edit-applied-again` | Such an edit is `parted` | [`AnEditWhoseRecordsHavePartedIsRetriedInParts`](../internal/shard/routing/follow_test.go) |
 | `on-top-of-rejected`, `rejected-item-appears` | A write to a deleted record is no longer rejected | Lines 17, 21 and 27 |
 | `history-repeats-conflict`, `erasure-of-skipped-space-misses-child`, `erasure-in-skipped-space` | A rejected edit is no conflict, and a skipped space has no pointer | [Records](../lab/bugs/late-edits-to-records.test.js) |
-| `expiry-purges-items-of-new-parent` | Such a job [does not expire](../docs/limits.md#what-expires) | [`AnEntryDoesNotExpireWithANamesakeOfItsParent`](../internal/ops/expiry/expiry_test.go) |
+| `expiry-purges-items-of-new-parent` | Such a job [does not expire](../docs/reference/limits.md#what-expires) | [`AnEntryDoesNotExpireWithANamesakeOfItsParent`](../internal/services/expiry/expiry_test.go) |
 | `forged-ticket-voids-a-retry`, `marks-freeze-a-move`, `move-freezes-space-for-ever`, `reapply-crashes-node` | The old protocol | [`forged_test.go`](../internal/shard/routing/forged_test.go) |
 | `held-edit-number-overflows` | The old protocol | [`NoEditGetsANumberThatCannotBeReadBack`](../internal/shard/decide/verdicts_test.go) |
 | `rejected-edit-fills-memory` | The old protocol | [`ARejectionWithNoRoomIsListedWithoutItsContent`](../internal/shard/decide/quota_test.go), which does not measure memory |

@@ -38,7 +38,7 @@ The alternative is to hold the old space's whole feed at the departure until the
 
 To show the kept job in the new space is the first choice again, for that space. The gateway makes the second choice for 10 s and then the third, and makes the third at once for a quarantine. The device does not say which job it lacks.
 
-We read this argument again, and it holds. A read of the old space is either from before the departure or from after it, and then has the job or lacks it, so there is no fourth choice. Only the new space could say which values to show. That case is now among [the limits](../docs/limits.md#what-a-device-cannot-know-or-keep). The gap in a download was not inherent.
+We read this argument again, and it holds. A read of the old space is either from before the departure or from after it, and then has the job or lacks it, so there is no fourth choice. Only the new space could say which values to show. That case is now among [the limits](../docs/reference/limits.md#what-a-device-cannot-know-or-keep). The gap in a download was not inherent.
 
 **The device is not `synced` meanwhile.** One that connects during the outage never was, since the new space's feed does not catch up. One that was already level there stayed `synced`, and was sent the departure after 10 s. The gateway now closes its connection instead, and the next one is of the first kind. A new frame would have saved the reconnection, but the released SDKs could not read it.
 

@@ -19,7 +19,7 @@ Nothing in that argument limits the time between the steps, or how many edits ta
 4. The space surveys them again, which is the look for receipts.
 
 An edit gets no visit if its records are erased or frozen, if a recovery may have torn it, or if it is from release 0.1. Those take the old way, one by one, as do programs' edits.
-So does an edit whose visit fails because its record has moved again, and the others go on. An itinerary is dropped after a second.
+So does an edit whose visit fails because its record has moved again, and the others go on. An itinerary is dropped after ten seconds.
 
 ## Options
 
@@ -60,6 +60,45 @@ A test plays random histories with and without itineraries, and demands the same
 
 A push with a late edit pays for two surveys, each of which decodes all its edits. The verdicts on a writer's last late edits take one more commit to bring home, so that a repeat of the push needs no search.
 The log of the edits' own space has a change for each piece, and the device gets those back whole, with no echo: 85 kB for the fourth row.
+
+## On nodes that are short of CPU
+
+`national-scattered.yaml` has late edits in every backlog. On the slice, whose nodes are full even with the plain `national.yaml`, **it does not finish.** A storm's edit took 471 µs, where the plain one took 110 to 140.
+After 150 s, 79 of 694 devices had yet to sync, and the rest were still being served at about 3,000 edits a second. The machine was busy, and the run was stopped before its checks.
+
+We did not profile that run. But a smaller one ends in the same crawl, and we think that its pushes have given up [spans](across-shards.md#the-design), after three failures or a slow space. Each change of shard then takes a commit again.
+With spans switched off to imitate that, two costs grew with the push, and not with what was decided.
+
+| Of about 21 CPU seconds on three nodes | Before | After |
+|---|---|---|
+| Each commit cut all the remaining runs into pieces. It now stops at the first change of shard | 2.3 s | Too little to show |
+| An itinerary lasted a second, so each turn that had waited made two more surveys. It now lasts ten | 1.4 s | 0.7 s |
+
+Together they took that run's p99 from 43 s to 36. With spans on, one run each showed no gain beyond the noise: both had a tail of 40 s or more, for 300 devices that returned in 8 s. **The crawl is still there.**
+A span that fails also drops the memos of its spaces, and the first span of such a push always fails. That is where we would look next.
+
+## The last share ran out of time
+
+Both guesses were near, and neither was the cause. We logged every span and stretch on the slice, with no absence and a warm-up of 4 s. Of about 2,500 spans that were sent, 755 failed because their last share had passed its half second, typically after some 30 runs.
+
+A share that holds stages skipped [the line for cores](shortest-first.md), and held none. Here the first share is often a few late edits, and the last has the rest of the backlog. So the storm's heavy work escaped the line, and each share stood back for all other work.
+Its time ran out by the clock, and all that it had decided was lost. Its space was then slow for 2.5 s, in which each change of shard took a commit of about 200 ms.
+
+Such a share still joins no line. But it now counts against the cores, so other backlogs wait for it, and it works for 25 ms before it stands back. We did not measure those two changes apart.
+
+| Single runs, in this order | Before | After | Before | After |
+|---|---|---|---|---|
+| Load average of the machine | 200 to 90 | 60 to 40 | About 35 | About 10 |
+| Last shares with late edits that failed part of the way | 752 | 4 | 755 | 9 |
+| Spans that were not sent, since the arbiter was slow | 1,384 | 25 | 1,422 | 35 |
+| Stretches | 10,449 | 3,865 | 10,322 | 4,871 |
+| Devices unsynced, of 694 | 98 at 70 s | None at 69 s | 21 at 94 s | 5 at 91 s |
+| Median time to synced | 17.7 s | 14.0 s | 19.1 s | 12.5 s |
+| CPU for a storm's edit | 273 µs | 234 µs | 304 µs | 282 µs |
+| A live edit's ack, median and p99 | 0.32 and 3.3 s | 0.59 and 4.6 s | 0.27 and 3.9 s | 0.28 and 6.0 s |
+
+Each run was stopped before its checks, and the nodes were full before the storm began. So the crawl is shorter, **live edits pay for that while it lasts, and the targets are still missed by far.**
+The gain in CPU is within the noise. Stages are still ruled out after their second, about 210 and 410 times against 340, and we would look there next. And every push with late edits still takes a commit to meet the first, two surveys and a span.
 
 ## A second reading
 

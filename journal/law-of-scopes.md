@@ -31,7 +31,8 @@ After the fixes of [the second reading](scopes-second-reading.md), 54 more world
 ### Planted bugs
 
 `make scopes-planted` builds eight bugs into the product. Seven were found in the first world of four histories.
-The eighth, an SDK that lets a scope have several readers, was missed in three: it needs Ana, then Bo with a sync, then Ana again, on one tablet. Users now return to their tablets on purpose, and it is found in the first world.
+The eighth, an SDK that lets a scope have several readers, was missed in three: it needs Ana, then Bo with a sync, then Ana again, on one tablet. Users now return to their tablets on purpose, and it is usually found in the first world.
+A later run on a very busy machine missed it in all three, and the next found it at once. A seed does not fix the timing of a play. So that story now also has a test of its own, for both clients.
 
 ### What it wrongly reported at first
 

@@ -1,5 +1,7 @@
 # Spreading leaders by traffic
 
+> **Partly replaced.** Shards are now weighed by [their work, and nodes by their CPU](full-nodes.md).
+
 ## The problem
 
 With `--steer`, a shard's devices are all at its leader, so who leads decides who is busy. Leaders were spread by count, and on

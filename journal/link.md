@@ -107,7 +107,7 @@ The slowest acks are now those of devices that are being [steered](steering.md) 
 
 ## What is left
 
-- If connections are shorter than [the stated minimum](../docs/limits.md#the-shortest-connection), a device makes no progress. Near that minimum, a connection often sends again what the one before delivered, since it hears how much arrived only as it ends.
+- If connections are shorter than [the stated minimum](../docs/reference/limits.md#the-shortest-connection), a device makes no progress. Near that minimum, a connection often sends again what the one before delivered, since it hears how much arrived only as it ends.
 - A device keeps unfinished frames and its unechoed runs in memory. If the app is killed, it downloads that one frame again, and may be sent its last few runs back.
 - A device's own small edits come back if they have been packed into a segment, or folded into pages, before its feed reaches them.
 - Chromium does not let us choose the size of TLS records. With TLS it took 25 s and sent 1.3 times a steady link's bytes.

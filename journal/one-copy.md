@@ -116,6 +116,6 @@ None showed a lost list item. The last three had all of the repairs above.
 
 ## What is left
 
-- A record can be in neither space on a device for as long as a barrier cannot be passed. [The guide](../docs/moves.md#limits) lists the cases.
+- A record can be in neither space on a device for as long as a barrier cannot be passed. [The guide](../docs/reference/moves.md#limits) lists the cases.
 - (Since [mended](bugs/download-forgets-moved-record.md).) A download leaves no note of the records that it removes. Suppose that a record moves twice, and that the device hears of the second space before the first. If it edits the record there, and a download then removes it, the first space's late arrival shows
   without that edit until the next change. We found this by reasoning, and have not seen it.

@@ -19,7 +19,7 @@ even within one group. `docs/spaces.md` advises keeping a job's price in a secon
 | A call answers after 50 ms, or after an error, with the outcomes that it has. A push that follows a failed one is looked up first | 400 edits in turn, with nodes 100 ms apart: from a stall to 42 s, which is one commit each |
 | Every submission gives up its place after a turn of 50 ms | Another group's 500 edits behind two such tablets: from 5.5 s to 0.15 s, against 0.11 s alone |
 | One pass decides a push on all of the shard's spaces, and one entry carries it | Those 400 edits: 0.6 s. The 2,000: 6 proposals and 0.33 s, against 0.32 s in blocks |
-| A space's short runs become one change | Not measured apart from the pass. Together they took the tablet's CPU for 500 edits in turn from 2.5 s to 0.19 s |
+| A space's short runs become one change | We undid this alone later. `spaces-2-one-group` then takes 1.8 times the plain return and not 1.2, and the nodes 550 ms of CPU and not 360. For 500 edits in turn, the tablet receives 25 kB and not 5 |
 | A busy shard's small transactions share an entry | 2,700 live edits a second take 990 entries, and 450 µs each in place of 481. The median ack went from 17.7 to 18.7 ms |
 
 | Shape of `make bench-returns`, against the plain return | Before | After |
@@ -88,5 +88,4 @@ We left each push its timer and its own verdict frame. The timer was below 2 µs
 
 ## What is left
 
-A device still sends a run for each stretch, and such short runs hardly compress: 61 kB against 14 for the same 2,000 edits. If a push carried one run for each space, and the order of their edits beside those,
-the upload would be as small as a plain one, the server would compress nothing, and the echo would be back. That needs a new level of the protocol.
+A device still sent a run for each stretch, and such short runs hardly compress: 61 kB against 14 for the same 2,000 edits. [Weaves](weaves.md) have since cured that.

@@ -29,7 +29,7 @@ of an array of 150 in turn took 53 s to sync in place of 28 s, and the next read
 ## On real machines
 
 The servers were 12 virtual machines in three zones, each with 4 cores of an AMD EPYC and 16 GB. They had default settings, auth and fsync were on, and 90 million records were really loaded.
-Twelve more machines of 8 cores played the devices. Each row is one run, and every edit was [checked](../docs/fleet.md#what-is-checked), except in the 15-minute run. No checked run had a violation.
+Twelve more machines of 8 cores played the devices. Each row is one run, and every edit was [checked](../lab/fleet.md#what-is-checked), except in the 15-minute run. No checked run had a violation.
 "Near" means work in progress, which differed a little from that commit.
 
 | | Code | Target | Measured | |
@@ -98,7 +98,7 @@ On the same two links and the same code, an edit of 1 MiB took 55 and 142 s, and
 ![Time to synced against the least that the link allows, for 40 links. Most lie between the limit and twice the limit. The squares far above it are connections of 2 s with a round trip of 600 ms.](../docs/images/links.svg)
 
 On all 40 links the device synced, and on 31 it took at most twice the time that the link allows, in one run at `551243c` on a busy machine. The worst are those whose connections last only 3.3 round trips, which took 3 to 17 times that time. At 32 kbit that is
-[the shortest connection that works](../docs/limits.md#the-shortest-connection), and the 3,000 edits took 16 minutes. On the fastest links the device's own work, about half a second, is most of the time.
+[the shortest connection that works](../docs/reference/limits.md#the-shortest-connection), and the 3,000 edits took 16 minutes. On the fastest links the device's own work, about half a second, is most of the time.
 
 ## The sink, photos and rules
 
@@ -158,7 +158,7 @@ In the runs on twelve nodes, each node of 4 cores and 16 GB kept up with all of 
 Treat those as limits, and not as a plan. Eleven such nodes carried the storm when the twelfth was killed, but ten did not. We suggest at least half as many nodes again, and enough that
 this still holds with a zone gone. That margin is reasoned, and has not been measured. It does not allow for [what the fixes have cost](#what-the-fixes-for-correctness-cost), which was about a third more CPU in the small storm.
 
-Live edits are the dear ones, because each becomes a packet to every device that follows its space. Have your app [name its `home` space](../docs/operations.md#steering-and-pacing), and let devices reach each node
+Live edits are the dear ones, because each becomes a packet to every device that follows its space. Have your app [name its `home` space](../docs/reference/operations.md#steering-and-pacing), and let devices reach each node
 directly: forwarding every edit made acks several times slower.
 
 ## Against other engines
@@ -188,7 +188,7 @@ This benchmark runs 150 nodes as processes on one machine, and needs a minute an
 `-bench Rebuild` rebuilt a replica of 670 MB under load in 18 s. `-bench FullDisk`, which needs root, fills real file
 systems. [The journal](drills.md) has the rest.
 
-A thousand nodes have run only [in the simulator](../docs/testing.md#the-simulator), with `go run ./lab/sim/simulate -nodes 1000`. There, near `d6579a6`, 950 nodes formed a cluster of 4,000 shards, and
+A thousand nodes have run only [in the simulator](../lab/testing.md#the-simulator), with `go run ./lab/sim/simulate -nodes 1000`. There, near `d6579a6`, 950 nodes formed a cluster of 4,000 shards, and
 50 more had their share in 28 s. The replicas of 20 lost nodes were rebuilt in 15 s, of which 5 s was `--dead-after`. The map is then 1.1 MB, and each update to it travels as about 7 KB.
 One round of placement took 24 ms when nothing had to move, and up to 220 ms during the moves, on a busy machine.
 

@@ -7,7 +7,7 @@ None of these reviews found a lost edit. One found a way to make replicas disagr
 assumption: **that a small input makes a small amount of work.**
 
 These reviews end at `1a43750`. [The replication core](core.md), [pages](pages.md), [the link](link.md) and [containment](containment.md) have since replaced much of the code, so some of the tests and limits that are named here are gone.
-[Limits](../docs/limits.md) has today's. Timings are from a busy shared machine.
+[Limits](../docs/reference/limits.md) has today's. Timings are from a busy shared machine.
 
 ## The server
 
@@ -125,7 +125,7 @@ The others were as strict as before.
 All of these were reasoned, and not reproduced. They describe the code of that time.
 
 - Until a tail is folded, a read of its conflicts holds all of them in memory, and a page of the HTTP API never ends within an edit.
-- `forbidden` verdicts are kept for good, so a token with no access can use up disk. ([Since bounded](../docs/limits.md#rejected-edits).)
+- `forbidden` verdicts are kept for good, so a token with no access can use up disk. ([Since bounded](../docs/reference/limits.md#rejected-edits).)
 - Go rebuilds a space's pending edits at the first read after each frame, and the SDK rebuilds its `pending` list at the first read after each change. Both cost as much as the backlog is long.
 - An applied edit to a space that is stored but not followed stays queued until that space is followed or left.
 - While a quorum needs a follower that has rejected entries and acknowledged none since, a read can wait 0.4 s.

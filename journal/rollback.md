@@ -65,7 +65,7 @@ In all seven runs, with no violation:
   About 2% were rejected in a large run, because their records had been deleted.
 - **Every record, at each of versions 1 to 7**, was read through the HTTP interface at the end, and equals the
   reference's view in every field.
-- The fleet's [own checks](../docs/fleet.md#what-is-checked), with 60 replicas and 12 SDK clients compared with the server.
+- The fleet's [own checks](../lab/fleet.md#what-is-checked), with 60 replicas and 12 SDK clients compared with the server.
 
 We counted the first large run's history apart from the server's counters. It has 10,373,433 edits applied under
 version 6 before the rollback's entry, 818,564 after it, and 96,127 under version 7. Each version's final read has

@@ -25,6 +25,7 @@ It then sends the request, Hello and the push together, so the third round trip 
 On the slice, Hello now leaves after 127 ms and not 188. `tunnel.yaml` with TLS, whose link has a round trip of 600 ms and drops every 5 s, took 25 s in place of 33.
 
 **A round of Raft before the first push.** The gateway asks whether a connection's first push has been decided before, and that was a linearizable read. It now looks at its own replica first, and confirms only what it finds there.
+We have not measured that by itself. It saves one round trip between nodes, which is 2 ms here, and far below the noise.
 
 ## What was not built
 

@@ -66,10 +66,20 @@ The seven tests that [queued moves](queued-moves.md) changed were read too. Each
 A busy space's log is trimmed at 16 MiB, so the time of a handover usually comes from its author's clock. The leader now replaces a time that is over a minute ahead, while any rule has former holders.
 A handover that was made offline, or by a slow clock, still starts the limit early. That refuses work, which is kept, and never allows any. The space's milestones are three days apart, which is too coarse to help, and an exact answer needs the server's time in histories.
 
+## A third reading, of these fixes
+
+**Any writer could escape every `allow` rule and quota.** The carrier told the leader that "the edit with this writer and number has moved its record", and said so for the rest of the push. But a device chooses its numbers, and they count by space.
+So a push could have a harmless move, even to the space that the record was in, and then any edit with the same number. That worked in another space, and in the same one once the first verdict had left with its record. The guards of scopes still held.
+The carrier now also names the edit by a SHA-256 of its space, version and bytes. To forget the move at the next verdict would not have done, since one request can carry both edits.
+
+The exception for handovers held against an item or a child that moves in, a child that is deleted, a history flooded with her own ops, and a create over another's record that claims a place in a lost history. We found nothing in the cap on times.
+
+Two faults stay, since their cures are not small. The limit of a former holder could be made exact by giving every handover the server's time, but histories and conflicts would then lose the time at which its author made it.
+A queued move and its fields can be made one only in the transaction in which the record arrives.
+
 ## What is left
 
 - She may write to any record, so a conflict tells her that her value was not the present one. That leaves a trace, and a rule can forbid the write.
 - A notice has the slots of a conflict, and a digest of how many words differ. A stray on her own record names the record to which its item went.
-- A restore brings back the backup's rules. We hid a price after a backup, restored that, and she read the price. Revocations and erasures outlive a restore through notes in the file store, and the last scopes should too.
-  They may name a version that the backup lacks, and must be in force before the first device is served, so this was not built.
+- A restore brought back the backup's scopes, which has [since been closed](scopes-after-a-restore.md).
 - A file is fetched by its hash.

@@ -69,3 +69,27 @@ In isolation that is 1.6 ms for a return (`BenchmarkReturn`), with no function a
 Sending only changed cells would halve the bytes and most of the packing. It needs an effect that also replaces a record's writers, in both clients, so it was not tried.
 A cheaper step is to echo a device's own run, as a whole space does, if it has no results, places no record, and no other event of her labels comes before it. That would save the 9 KB that follow her verdicts.
 Each follower that an edit wakes pulls by itself. The trial also made one call for all of them, and that was not built.
+
+## A second look at the return
+
+On eight cores of their own, three rounds gave these ratios to a whole space: 1.46, 1.30 and 1.25 for one return; 0.94, 1.73 and 1.12 for the median of 200 at once; and 1.16, 1.89 and 1.39 for their p99.
+The part's times were steady, at 1.42 to 1.66 s for the p99. The whole spaces' ranged from 0.82 to 1.22 s, and the worst ratio is their best round. A fold took a third of the leader's CPU in both profiles, so each round also pays for the one before.
+
+The leader spent 0.47 s deciding in both, and 0.68 s more on parts: 0.34 replaying, 0.19 packing, and the rest in planning and reads.
+
+| Change | Gain |
+|---|---|
+| Reuse the decoded records between replays, note a row's key once, and ask for its table's parent only when it enters or leaves | `BenchmarkReturn` allocates 303 KB in place of 514. It took 1.91, 2.32 and 1.93 ms, against 2.08, 2.02 and 2.24, which is within that busy machine's noise |
+| Hold the first pull until the push is decided | Not built. It saves a third of the packing, or 4% of the leader's time by the profile, and a backlog that must wait would keep the device from reading |
+| Echo the device's own run | Not built. It is the only step that would remove most of the difference. But a cursor's mark travels in the field that has a change's time, which the run's cells need, so both clients would have to change |
+
+After the first of those, the ratios were 1.29, 1.46 and 1.27 for one return, 1.49, 1.23 and 1.91 for the median of 200, and 1.72, 1.79 and 2.19 for their p99. **So the target holds for one return, and is missed for 200 at once.**
+The part's p99 is nearly twice its median, as in a single queue. In the first profile, folding and unpacking pages ahead took 1.55 s of the leader's 3.45, which is more than the scopes did. We would next try to keep both out of a storm in a large space.
+
+The pool's count is within a tenth of the heap that an index takes: 21.4 MB against 23.3 when new, and 38.6 against 41.4 after 30,000 reassignments.
+The index that was read last can exceed the bound. With a bound of 2 MB, and 100,000 labels that were each used once in a tail that was never folded, it reached 42 MB, since each rebuild replays that tail.
+
+## Held edits
+
+A part's feed has no edits, so a device did not see that the server had applied one that a restore had held. To ask again at each change would have a Sync in a busy depot ask for ever.
+So both clients ask only once their records hold all of the edit's ops. An edit to a record outside the scope still waits for the next connection.

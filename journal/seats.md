@@ -50,7 +50,7 @@ The first core also required that the old space had met the subject before the m
 | **Those whom the space had met** | Chosen again. A first edit notes it in a row that the leader reads anyway. A first read costs one commit, and a reconnection one row's read. An upgrade carries the rows of 0.1 over |
 
 A restore loses the meetings since its backup. So if a record moves before a technician who was new since then has reconnected, her edit is rejected and kept, as it was in 0.1.
-That stays a [documented limit](../docs/backups.md#what-comes-back-by-itself). To trust a cursor from the lost epoch would let any newcomer follow every record for 90 days after each restore.
+That stays a [documented limit](../docs/reference/backups.md#what-comes-back-by-itself). To trust a cursor from the lost epoch would let any newcomer follow every record for 90 days after each restore.
 
 ## What the model had left out
 

@@ -11,7 +11,7 @@ On release 0.3, 17 of its first 50 stories break it in the SDK, and 29 in the Go
 
 ## The rule
 
-[The guide](../docs/sdk.md#saving-a-form-again) has its table. One file in each language chooses a base for each field, and the writers never hear of an earlier save.
+[The guide](../docs/reference/sdk.md#saving-a-form-again) has its table. One file in each language chooses a base for each field, and the writers never hear of an earlier save.
 
 | Option | Why it lost |
 |---|---|

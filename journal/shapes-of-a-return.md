@@ -9,7 +9,7 @@ The times here are from single runs on a busy machine, with one change at a time
 
 6,000 edits that a rule refuses took 23 s, and 18 s if it held them. An op whose base may come from a rejected edit asks for its author's last 64 rejections.
 Each op read up to 4,096 receipts for that, sorted their positions, and decoded the kept edits again. A run now reads the receipts once, adds its own rejections as they come, and decodes each kept edit once.
-They take 1.3 and 1.1 s, as the plain return of 6,000 does. The nodes' CPU fell from 19 s to 0.8 s.
+They take 1.3 and 1.1 s, as the plain return of 6,000 does. The nodes' CPU fell from 19 s to 0.8 s. Those three steps were not measured apart.
 
 ## Edits that waited for access
 
@@ -25,6 +25,7 @@ A capability bit alone would not do, since the device sends before it has heard 
 
 200 took 1.1 s. Each was pulled twice, since its first pull began before the node had read the Sync behind the Follows. And only four pulls ran at a time.
 Feeds now start once those frames are read, and each small page allows one more pull, up to 64. That takes 0.29 s, and the nodes' CPU fell from 370 ms to 100.
+We later undid each alone, on a busier machine, where the shape took 0.31 to 0.38 s. With four pulls it takes 0.80 s, and with feeds that start at once 0.44 s.
 
 We did not build one read of all a shard's heads. A read of several spaces needs a snapshot of the shard, for which a replica must write back its buffer. It would also need a gate, and could save at most 0.09 s.
 

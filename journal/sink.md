@@ -1,7 +1,7 @@
 # The feed of all spaces, and the sink
 
 **The problem.** A utility wants one SQL table for each collection. It had one feed for each of its 18,000 spaces, and
-[that feed's own notes](../docs/http.md#changes) list five cases in which the reader must read records again. A delete hides children with no ops of their own,
+[that feed's own notes](../docs/reference/http.md#changes) list five cases in which the reader must read records again. A delete hides children with no ops of their own,
 a restore carries no fields, an amendment changes views with no edit, and an op may be inexact or omitted. Formulas that read other records are a sixth.
 
 ## What a line holds

@@ -46,5 +46,28 @@ With the test of `xmin` taken out, the stories of merging and of a locked row st
 ## Speed
 
 On a machine that was overloaded two to three times, the first version carried 8,000 rows a second. A row took 50 µs at the nodes, 55 µs in the source, and 25 µs in PostgreSQL, all in turn.
-The source now decodes, converts and encodes on all cores, and a batch has 8,192 rows in place of 4,096. Those two were not measured apart. On a quiet machine it then carried 10,000 to 18,500 rows a second, which misses the target of 15,000 in most runs. It does not plan one batch while the last is sent, since a refusal in one changes the next.
+The source now decodes, converts and encodes on all cores, and a batch has 8,192 rows in place of 4,096. Those two were not measured apart. On a quiet machine it then carried 10,000 to 18,500 rows a second, which misses the target of 15,000 in most runs.
 A change comes back from a tablet in about 250 ms, which is how often the feed of edits looks.
+
+### Planning while the cluster decides
+
+Planning, committing and sending took turns, because a refusal in one batch changes the next. A plan now changes nothing until it is committed, so it is made while the last batch is sent, and made again if any shadow has changed since. Without that check, a sum that should have been 20 became -170.
+To commit the next batch early too was not built. The journal would then have batches that build on a refusal, which so far only a restore causes.
+
+These are rows a second, with PostgreSQL, its writers, three nodes and the source on the same eight cores, while the machine's other cores were busy. The first two lines had bursts of 200,000 rows, and the last 300,000.
+
+| | Transactions of 1 | Of 20 | Of 1,000 | To a tablet: p99 |
+|---|---|---|---|---|
+| Before | 10,200 | 10,700 | 11,600 | 60 ms |
+| Planning ahead, with the nodes' pace for the collector | 12,200, 12,600 | 13,700, 14,600 | 15,600, 16,300 | 70, 89 ms |
+| Also applying and encoding independent rows on all cores, and looking for short sums only after a restore | 13,600, 14,300 | 17,100, 17,600 | 18,600, 19,200 | 78, 83 ms |
+
+The changes within a line were not measured apart. The delay grew, probably because a change that just misses the early plan waits for one more batch.
+
+**A wrong guess.** We took the nodes for the limit. With the first change, of every 4 s, planning took 2.8 s, the commit 1 s, and the nodes only 1.5 s beside the planning. Reading and writing shadows, on one connection, made up half of the 4 s, and is the next thing to cut.
+Transactions of one row still miss the target. There the benchmark's writers share the cores for two thirds of the run, and commit only 20,500 rows a second themselves.
+
+## The work-order story
+
+A trial app with 200,000 jobs met all its needs about the ERP through the source, with three migrations, a rollback and the loss of every node. It needed `former_holders` on its rule of ownership, and a column that names each row's space, since `--space` takes no expression.
+To reassign 500 jobs took 8.5 s on two busy cores, since each move is a request.

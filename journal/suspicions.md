@@ -11,7 +11,7 @@ This page says what became of each.
 - **A check can be made to compile for long.** We timed 20 shapes of expression at 5 KB and 20 KB, and the time grew in proportion to the size. The slowest took 1.6 s for 20 KB, which is the most that an expression may have, so a file takes about 5 s at most.
   The checks of one subject run in turn, and need a token that an admin has given.
 - **A lost quorum, or another admin's entry, leaves a publish that cannot be finished.** Not since [the fix](bugs/interrupted-publish-cannot-resume.md) for a kill at that point. The mark is in the catalog, so it does not matter why a run stopped.
-- **Synced additions lengthen a chain, and its quota does not refuse them.** They do, if each version has a remainder that another cannot see: 200 additions by two such versions in turn left 200 cells, as [the limits](../docs/limits.md) say.
+- **Synced additions lengthen a chain, and its quota does not refuse them.** They do, if each version has a remainder that another cannot see: 200 additions by two such versions in turn left 200 cells, as [the limits](../docs/reference/limits.md) say.
   Both figures were right. We left it, since the alternative is to reject an ordinary edit.
 - **Law 9 fails for the histories of a sum with seeds 7266 and 11075.** In both, the sum is beyond 2^53 in the author's units, so its author saw a stand-in, and wrote on top of a pending edit. The difference was added to the true figure, as a sum must.
   The law excuses that only for a write that is not on top. We left it as strict as it is, since no test plays those seeds.
@@ -85,7 +85,7 @@ These were not:
 - **`reconnect()` drops nothing in a second tab.** A bug: [reconnect-in-second-tab](bugs/reconnect-in-second-tab.md). A takeover counts in its own tab before it is committed, so a full quota does not stop it.
 - **The status is `synced` during a download.** A bug: [synced-during-a-download](bugs/synced-during-a-download.md).
 - **Pieces of a page outlive a download.** A bug: [pieces-outlive-a-download](bugs/pieces-outlive-a-download.md).
-- **With forty spaces a device never goes brief.** By reading, not a bug. [The shortest connection](../docs/limits.md#the-shortest-connection) grows by 50 bytes for each space, and so then has room for a part of 1 KiB.
+- **With forty spaces a device never goes brief.** By reading, not a bug. [The shortest connection](../docs/reference/limits.md#the-shortest-connection) grows by 50 bytes for each space, and so then has room for a part of 1 KiB.
 - **A lone node on an older disk is not noticed.** For a space that the device has left, a bug: [left-space-has-no-cursor](bugs/left-space-has-no-cursor.md). A trimmed log has nothing to compare a cursor with, and a new device has nothing to compare a cluster with. The promises leave out a lone node's disk, and [the operator is told](../docs/cluster.md) to begin a new epoch.
 - **A device did not report one conflict that the history has.** Not reproduced. `client/roaming_test.go` and `js/client/test/roaming.test.ts` compare each device's conflicts with the server's, on a split field, with moves, trimming and links that keep dropping. In some 90 runs none was missing. They found [conflicts that were listed twice](bugs/moved-conflict-listed-again.md). They do not put a device back to a backup, as the first run did.
 - **Devices on bad links did not drain.** Not reproduced: in the same runs every device drained while its link went on dropping. [A backlog with many moves](bugs/backlog-and-moves-stall-a-device.md) could stall a device for minutes, and may have been the cause.
@@ -157,7 +157,7 @@ The review listed twelve things that a checker let pass, C1 to C12.
 
 - **A held edit is applied after its subject's tokens are revoked.** It is, and should be. The server accepted the edit while the token was good, and only a broken rule has delayed it. A revocation takes back tokens, and no edit: those that were applied at once stay too.
   The usual reason for one is a lost tablet, whose owner's work must not go with it. To stop a subject's held edits, mend the rule so that it refuses them, by `auth.sub`. They are then kept as rejected edits.
-- **The key of an erased entity survives as its id.** It does, as every erased id does: the id is what lets a device drop its copy, and the server turn away a late edit. An entity's id is its key, so [the page on erasure](../docs/erasure.md#a-record) now says that its advice on ids is for keys too.
+- **The key of an erased entity survives as its id.** It does, as every erased id does: the id is what lets a device drop its copy, and the server turn away a late edit. An entity's id is its key, so [the page on erasure](../docs/reference/erasure.md#a-record) now says that its advice on ids is for keys too.
 - **A late photo for an erased record is served for about a second.** The server decides in the background whether anything else names the file, since any writer can name any file in such an edit, and that takes a pass over the space's history. It then deletes the file, well within the hour of P18.
   Meanwhile a reader needs its hash, and the edit that held it is neither logged nor kept. To refuse the upload at once would not close the gap, since a file may arrive before its edit.
 - A second reader checked those three against the code and the documents, and agrees. A held edit is judged by the claims that it came with, so holding gives it no right that it lacked, and a rule can read `auth.sub`. An erasure of a *field* that is an entity's key leaves the ids too, as the page says of ids and links. The late photo goes within the hour even if an admin uploaded it, which adds half of that.

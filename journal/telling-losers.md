@@ -44,4 +44,4 @@ A notice has no values. So erasure need not search for it, and it is made only o
 ## A browser over its quota
 
 Over its quota, a browser commits only transactions that write nothing. So applied edits cannot be exchanged for their records in one step, and the app can be closed between the two.
-To keep the edits would keep the device full for ever. The server has them, and the next launch says what it lacks, so this is [a limit](../docs/limits.md#what-a-device-cannot-know-or-keep).
+To keep the edits would keep the device full for ever. The server has them, and the next launch says what it lacks, so this is [a limit](../docs/reference/limits.md#what-a-device-cannot-know-or-keep).

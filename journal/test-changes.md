@@ -23,7 +23,7 @@ node, and a real bug would be in the checker's binary too.
 It had gained three rules after its first runs failed, and had never met a planted bug. Two were allowances, which have since been [replaced by checks](one-copy.md#the-checkers).
 The third is that an author who had heard that a record had left has seen nothing of it. That asks for more conflicts, not fewer. `informed-author-saw-all` breaks just this rule.
 
-[Six planted bugs](../docs/testing.md#planted-bugs) were each caught, 20 to 532 times in a run of half a minute. But `no-freeze`, which lets an edit in while its record is leaving, passed
+[Six planted bugs](../lab/testing.md#planted-bugs) were each caught, 20 to 532 times in a run of half a minute. But `no-freeze`, which lets an edit in while its record is leaving, passed
 72 moves under killed leaders. It needs slow links, which lengthen a move.
 
 ## The rule that no mutant tested
@@ -69,7 +69,7 @@ The second reader wrote only the two mends and the change to the probe of joins,
 
 | Change | What is no longer checked | Why it stands |
 |---|---|---|
-| A device may withhold a record that has arrived | That it shows the record before its next sync, or while it has an edit to it on its way | [The design changed](../docs/moves.md#on-a-device). After a sync it must show it |
+| A device may withhold a record that has arrived | That it shows the record before its next sync, or while it has an edit to it on its way | [The design changed](../docs/reference/moves.md#on-a-device). After a sync it must show it |
 | A conflict is hidden if its loser's own change stands, and a backlog tells of one only once | That those authors are told | The specification changed. To tell the first kind is now a failure, and an earlier write whose change is gone must be told |
 | A text merge can clash | The reference asks the server's function whether it did, so it cannot find a wrong answer to that | The second audit shares no such code, and now fails on a needless conflict or a removed word that stays |
 | With several workers, a scenario waits for folds until the last worker must have finished | A stall in folding that ends by then | One worker cannot tell a stall from the others' edits. The folds must still finish, and one worker alone has the old limit |
@@ -687,7 +687,7 @@ The expected failure has the same assertion, and still shows the change on the w
 ## A copy from a stream that is broken off
 
 With seed 8652 and faulty hardware, the copy that the main run keeps from a space's changes lacked the last edits to four records of one space. Another request of the same reader for that space had got 429 just before.
-This reader too took an answer that was broken off for a whole one, and now asks again, as `docs/http.md` says to. The record does not say how the answer ended, so this cause is inferred. The copy is compared as before.
+This reader too took an answer that was broken off for a whole one, and now asks again, as `docs/reference/http.md` says to. The record does not say how the answer ended, so this cause is inferred. The copy is compared as before.
 A second reader finds it as strict: the copy is compared after the first answer that ends properly, and a line that is skipped is still missed, since the cursor has passed it. The reader asks again without a limit, as it already did after 429 and 503, so a node that broke off every answer would hang the run, and would not pass it.
 
 ## A tracked cell that a contest has read
@@ -1015,7 +1015,7 @@ so the replay took it for an applied one. It now goes by the log of the record's
 | `too_large`, to search for references or for the id of an item | [A bug](bugs/small-edit-is-too-large-for-a-search.md) |
 | `partly_applied` | It rejects nothing that has no other ground, and says what `applied` used to hide. It is still less than P3 first promised, since the other parts have an effect |
 
-The code has two more, which the table rightly lacks. A held edit is kept as `too_large` if its device has since changed [too much of the record](../docs/rules.md#when-a-rule-cannot-judge), but its verdict stays `rule_undecided`. And a forwarded edit is rejected
+The code has two more, which the table rightly lacks. A held edit is kept as `too_large` if its device has since changed [too much of the record](../docs/reference/rules.md#when-a-rule-cannot-judge), but its verdict stays `rule_undecided`. And a forwarded edit is rejected
 if its moves have made it grow past 3 MiB, which was not tried.
 
 ## The tests of a split edit and of half an edit

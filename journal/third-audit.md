@@ -15,8 +15,8 @@ No fault made the server lose an acknowledged edit, or give a wrong read. No fau
 |---|---|---|---|
 | 1 | P1, P15 | After `alter … from` on a field that merges, a write counted twice. A sum was 10, and an old and a new app each added 1 offline. If the old app synced first, every version read 13, with no conflict. A text got the new app's word twice | `recomputed`, `chains` |
 | 2 | P16 | Two records named one photo that had not been uploaded yet. One moved to another space, and the other was erased. The upload was then refused as erased, so the record that had moved never got its photo | `erased-files` |
-| 3 | [One copy](../docs/moves.md#on-a-device) | A device added a child, offline, to a record that had moved. While that edit was still queued, it showed the child in the old space without its parent, and sometimes in the new space too. If the link dropped just then, that lasted until the next sync | `one-copy` |
-| 4 | [Conflicts](../docs/sdk.md#conflicts) | A device was told that its delete conflicted with its own edit. It had edited a record's child in the old space, been relaunched, and deleted the record in the new space while that edit was queued. Nothing was lost | None. It came up in 2 of 453 random stories |
+| 3 | [One copy](../docs/reference/moves.md#on-a-device) | A device added a child, offline, to a record that had moved. While that edit was still queued, it showed the child in the old space without its parent, and sometimes in the new space too. If the link dropped just then, that lasted until the next sync | `one-copy` |
+| 4 | [Conflicts](../docs/reference/sdk.md#conflicts) | A device was told that its delete conflicted with its own edit. It had edited a record's child in the old space, been relaunched, and deleted the record in the new space while that edit was queued. Nothing was lost | None. It came up in 2 of 453 random stories |
 | 5 | P8, P12, P15 | An address was split, and `alter … from` recomputed the address or one part. Two old apps corrected different parts. The newest version kept both corrections, but the old apps lost the first, with no conflict | `recomputed` |
 | 6 | P18 | An item was erased while its parent moved back to a space that it had been in, and then on to a third. The erasure answered 200 and named the first two spaces, but the item stayed live in the third. It is a race, seen in one of three runs | `races`, with `SEED=2` |
 | 7 | [Text](../docs/migrations.md#when-two-people-change-one-field-merge) | Three people changed neighbouring words. In 2 of 400 records, a word that one had replaced came back, or a word was doubled, with no conflict. No new word was lost | `merges`, with `SEED=2` |
@@ -105,7 +105,7 @@ The check is right that these conflicts are needless, and the system follows sec
 In the second audit's three runs, 57 of 775, none of 912, and 45 of 922 final reads of files answered 404. The check excuses a file whose device was later put back to an old copy, without asking whether the server had confirmed it. So we looked further.
 All 102 came from such devices. None was in the file store under any space, and no device had ever downloaded one. The run with none restores no device.
 
-The documents allow this: P16 covers a file once the server has confirmed it, and [a device must wait for `uploaded()`](../docs/files.md#on-a-device) before it is wiped. The recording does not hold confirmations, so we infer from the store that there were none.
+The documents allow this: P16 covers a file once the server has confirmed it, and [a device must wait for `uploaded()`](../docs/reference/files.md#on-a-device) before it is wiped. The recording does not hold confirmations, so we infer from the store that there were none.
 The window can be long, because files wait behind edits. One device that edited without pause under faults had uploaded none of its last minute's photos, although many of their edits had been acknowledged.
 
 ## After the last two fixes

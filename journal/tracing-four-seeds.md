@@ -7,7 +7,7 @@ Four histories broke the resolver's laws in ways that might have been silent wro
 | Any schema 1356 | A wrong lens showed 20 items as 8 boxes on a stale copy, and Bo typed 6. The true figure was 1, so the difference would take it below zero. The 6 stands, as documented, and a conflict holds the 20. That is the whole gap of 76 | The judge was wrong, and now knows the rule |
 | Lifecycle 8200879 | Bo's postcode returns from a restore. In its turn it loses to Cy's zone, and a conflict holds it. Cy's next edit puts back the zone of that postcode. The judge looks only at her last claim, which his value would satisfy | The judge is wrong, and is unchanged. A test requires the conflict |
 | Packed arrays 8300792 | Ana moves an item out and back. Bo's move returns from a restore, and he may have read hers, so his counts as later. Without a restore, that order has no conflict either | The judge lacks that guess, and is unchanged. A test plays both cases |
-| Packed arrays 8300370 | Bo's stray lands and replaces his later claim on the same value. Cy's older stray then wins, where it should give way. Bo has a conflict that holds his value | The wrong side wins, but nobody is untold. It has a marked test |
+| Packed arrays 8300370 | Bo's stray lands and replaces his later claim on the same value. Cy's older stray then wins, where it should give way. Bo has a conflict that holds his value | The wrong side won, but nobody was untold. It is [fixed](#more-seeds) |
 
 For 8300792 we tried dropping the guess, so that the move became a stray. The seed and the package's other tests passed. We kept the guess: without it, a move that really did follow one whose verdict was never heard would become a needless stray.
 
@@ -25,3 +25,19 @@ A figure that is not the right one, and stands because of an overdraft, still re
 
 "Let the move of a removed item outrank no other, in the judge of arrays" is right about ranks. But it sent a returning move from a branch that required a conflict to one that only allowed it.
 That branch had never required that the mover of a removed item be told. It does now. We planted a bug by which a late mover is not told: the former judge passed 100 seeds and all the listed ones, and the new one fails four of the listed.
+
+## More seeds
+
+**Packed arrays 8300370 was the server's fault.** A stray that lands replaced its author's claim on the field, and strays do not give way to each other's claims. So nothing was left for the next stray to give way to.
+The author's earlier claim now stays beside the new one, if a stray that still waits for the item is older than it. To keep it always would give her two conflicts for one later loss.
+On 3,000 new histories the old and the new resolver had the same counts of every kind of conflict, and failed the same seeds.
+
+**In the others the judge was wrong.**
+
+| Seed | What happened | The judge now |
+|---|---|---|
+| Any schema 9311254 | A split has been rolled back. Cy, whose app still has it, writes a part of another field, which a later merge has tied to this one. Ed has missed that claim, so his write is cut, as [the specification](../spec/server.md) says. His untouched piece keeps Di's value, and she is told of the two that she loses | Follows the lenses to find which fields are tied. It had taken any two that were ever joined to something for tied, and no others |
+| Any schema 9311496 | Ana replaces a piece that Bo wrote. She had read his edit, and her screen showed his value beside her own pending change. The server cuts her write, and the judge took it for whole | Lets a piece show through if the write may have been cut, and the record shows that it was |
+| Eight of those 3,000 histories of arrays, such as packed 12101150 | A removal returns from a restore, and its item has moved. It stays a stray, as specified, and lands when the item comes back. The judge had made it at once in the other record, and excused the item's staying | Requires the stray's conflict, and makes the removal when it lands |
+
+The old and the new judge of any schema both pass 3,000 new histories, and the new one still catches each planted bug. The new judge of arrays fails only 12100414 of the 3,000, for a needless conflict about a list.

@@ -27,7 +27,7 @@ All five assume something that could be checked. The command's only output was o
 **The shards.** [An inventory](../internal/shard/routing/inventory.go) asks each shard whether it has imported what the map implies. One that has missed its split is filled from the nearest ancestor that still has its range.
 Any other is *lacking*, and waits for `restore` or `--without-shard`. Both use the command by which a split restarts, so shards learn nothing new. A shard that holds any space is never filled.
 
-**The lists.** A store counts only if it is [sealed](../internal/ops/lasting/seal.go): the cluster has copied all its lists there, and then said so in `since.json`.
+**The lists.** A store counts only if it is [sealed](../internal/services/lasting/seal.go): the cluster has copied all its lists there, and then said so in `since.json`.
 
 **The erasures.** They are tried three times before the cluster opens without them. To wait for good would leave no way forward, since the cure for a refused erasure is an edit.
 

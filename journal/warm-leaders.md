@@ -66,3 +66,8 @@ A space that nobody has edited since the node started is not warmed either. Its 
 
 `TestWhatIsKeptOfASpaceDoesNotOutliveARevision` expires histories under two warm replicas that take turns to lead, and compares every result with the resolver's. It found no difference in 144 histories.
 It fails if the scratch file or the leader's marks survive a revision. It does not notice a standby that survives one, which only the test of a rewritten log does. Splits and restores were read, and not played.
+
+## A page that the deputy lacked
+
+The test of a takeover failed once in CI, and then in 4 of 64 runs with eight at once. The deputy's scratch file was not empty, and it had missed no page before the leader was killed. It then missed the space's only page.
+We guessed that the file grows before the page is in it, and had the test wait for a count of finished writes. It still failed in 10 of 240 runs, so we took that change back. We do not know the cause, or whether it is new.

@@ -69,7 +69,7 @@ An op that its author had not seen, as one of another tab, is not named. It cove
 
 ## What is not exact
 
-- The list keeps 1,024 entries, so that a token cannot make a record grow by inventing writers. [The limits](../docs/limits.md#what-a-device-cannot-know-or-keep) say what happens beyond that.
+- The list keeps 1,024 entries, so that a token cannot make a record grow by inventing writers. [The limits](../docs/reference/limits.md#what-a-device-cannot-know-or-keep) say what happens beyond that.
 - Records of release 0.1 have no full list, and a restore can fill a list with repeated ops. So a download after either waits for the backlog's verdicts.
 - An entry has no subject. A colleague who may write a record could use another device's writer, and so keep that device's edits to it off the show until they are decided. No edit is lost by that.
 

@@ -29,6 +29,16 @@ We had expected the rest to be round trips. **It is mostly the tablet's one thre
 | A long array is left out of the index, as a long text is | The indexer had been 180 ms of `checklists-array`, and no longer shows in its profile |
 | The first upload starts with half of the window that the backlog has reached | `photos-uploaded` went from 1,430 to 1,220 ms, of which 100 are the plain return's gain |
 
+Three of those rows give only a joint gain, so we later undid one change at a time, on a machine that carried twice its cores.
+
+| Without | Shape | Ratio | The tablet's CPU |
+|---|---|---|---|
+| The wait for messages | `follows-200` | 2.3, against 1.5 and 1.8 | 383 ms, against 144 and 154 |
+| The early pushes | `typing` | 1.0, against 0.9 and 1.1 | The same |
+| The quarter for repeats | `typing` | 0.9, against the same | The same, and the nodes' is 450 ms against 310 to 350 |
+
+The plain return varied from 660 to 960 ms in those runs, so **we cannot say what either of the last two gains by itself.**
+
 Our first wait for messages was unconditional. It delayed the first frames of every connection for nothing, and 45 tests said so.
 
 | All 35 shapes | Geometric mean | Worst | The plain return |
@@ -58,7 +68,7 @@ We tried a quicker level of DEFLATE for both ends, on the national fleet's edits
 | 9 | 0.20 ms, 729 bytes | 0.17 ms, 735 | 0.12 ms, 787 |
 | 1,500 | 14.7 ms, 58.5 kB | 9.8 ms, 61.1 | 5.2 ms, 65.4 |
 
-**The cure is still [one run for each space](one-entry.md#what-is-left), and it is not built.** It needs these parts.
+**The cure is one run for each space.** We planned these parts. It has since been [built in another way](weaves.md), since the first two were unsafe.
 
 1. A new frame has the long runs, and then their order, as pairs of a run's index and a count. Outcomes stay one for each pair, so a push can still stop anywhere.
 2. A device pushes before it has heard Welcome. So it must store the capability from its last connection, and build its pushes again if this Welcome lacks it.

@@ -142,3 +142,65 @@ While devices arrived, the nodes used about 200 cores and kept up with the load 
 Beats gained nothing that shows: the live edits alone took 94 cores in both runs.
 
 Question 3 is still open for faults. Two zones of 16 nodes may take only 582,000 connections, so a run that loses a zone needs 54 nodes.
+
+## Tracing the tail
+
+The third run left two questions that one machine does not raise. Why do leaders change with no fault? And why does a node with room still keep one device in a hundred for seconds?
+Nine nodes with the same cores and the same share each are the smallest cluster that has three zones and nodes without every shard.
+
+| Nine nodes on 72 cores, with seven generators | First run | With [wider lanes](lanes.md), on other hosts | The same hosts, at two thirds of the load |
+|---|---|---|---|
+| Cores that the hosts took from the nodes | 9.6, half of it from one | 15 | 16, moving from node to node |
+| CPU for an edit of the storm | 101 µs | 140 µs | |
+| The outage on good links: typical; slowest 1% | 0.70; 31 s | 1.0; 92 s | 0.57; 117 s |
+| Checked | Yes, with no violation | The same | No: our time limit ended it while it folded |
+
+**The first run answered both questions.**
+- No change of leader was an election. All 18 were the planner's, and three shards went back and forth.
+- For its first minute, the four generators that lost little to their hosts saw 90% of returns within 0.6 to 1.1 s, and the other three within 2 to 7 s. So a part of "every node's p99" is our instrument.
+- After that, one shard of a node with five idle cores kept devices for 20 to 54 s. That was [the gateway's lanes](lanes.md).
+
+**The other two could not say what wider lanes gain,** since the hosts were far more crowded, and single nodes were really full. We had hoped to compare two builds on one cluster, but a host's steal changed from 0.2 to 5 cores within a minute.
+They did show the planner giving shards to a node that was full, and five at once to one whose steal had only dipped. Overload also feeds itself through moves: handshakes rose from 3 µs an edit to 8.
+In 4 of 63 dumps, a crowd of goroutines stood at one of two locks. We take that for a holder whose core was stolen, and did not change it.
+
+## The whole fleet again, and with faults
+
+What do [wider lanes](lanes.md) and [relieving full nodes](full-nodes.md) do to the whole fleet's tail? And what do a killed zone, a silent zone and restarts in turn cost at that size, and do they lose anything?
+To lose a zone takes 54 nodes, for their sockets. We take 60, since hosts have lately stolen a fifth of the cores.
+
+Each node had a machine of 8 cores, of which it could use 7, and there were 36 generators of 6. Two weeks away was one day of colleagues' edits. Both runs were on the same data, and each was made once.
+The first had the code of "Record a stall of one space under pushes across shards", and two minutes of live edits before the storm. The second had that of "Keep a shard that has just moved where it is, while many nodes have steal", on nodes that had been restarted ten minutes before.
+In the second, one zone was killed from 50 to 70 s, and another cut off from 98 to 118 s.
+
+| | The limit | No fault | With faults |
+|---|---|---|---|
+| A generator's last device had synced: half of them; 90% | 120.4 s | 142; 157 s | 180; 183 s |
+| Devices that had not synced after 480 s | 0 | 7 | 12 |
+| The outage on good links: typical; 90%; slowest 1% | 0.35 s | **0.91; 3.7; 21 s** | **7.5; 53; 99 s** |
+| The same, without generators that were over 30 s late at p99 | | 0.89; 3.1; 14 s | 6.8; 50; 97 s |
+| The slowest 1% of those waited for: a socket; verdicts; their turn; changes | | 1.1; 12; 1.6; 5.9 s | 4.7; 23; 40; 42 s |
+| Edits found in the logs; lost or rejected | | 254 million; none | 247 million; none |
+| CPU for an edit: in the storm; with live edits alone | 26; 132 µs | 129; 613 µs | |
+| **The servers' 480 cores, while devices arrived** | | | 54 of them, before the faults |
+| Nodes computing; nodes in the kernel | | 163; 48 | 159; 46 |
+| The tunnels, and whatever else ran beside the nodes | | 64 | 54 |
+| Taken by the hosts | | 67 | 64 |
+| Idle, and waiting for a disk; idle otherwise | | 9; 129 | |
+| Shards that the planner moved in a minute | 0 | 300 | 145 |
+
+- **The p99 fell from 56 s to 21 s, but we cannot credit that to the code.** There were also a quarter more nodes, and other hosts, which stole over three times as much.
+- **The planner's new rules moved far more shards than the old ones,** which its simulation had not predicted. It had 8% of steal, and here up to 36 of the 60 nodes were marked slow. Of 607 moves, 473 came from the review of slow nodes. A crowded node handed a shard back to a slow one, which soon gave it away again, and every recovery evened out the whole cluster.
+  Those moves now respect the minute for which a shard stays. They fell from 230 a minute to 58, in a run that also had fewer slow nodes. Relief of full nodes rose to 86. The typical return without faults dialled 1.4 times.
+- **The second run was in trouble before its first fault.** Its p99 was 21 s for the first ten seconds' devices, and 118 s for those who came just before the kill and were still waiting then. The typical return took 1 to 1.5 s until the kill, and 11 to 27 s from then on. So two zones of these machines cannot carry the storm.
+- **The devices that never synced were all on one generator in each run,** which lost 2 to 3 of its 6 cores to its host and was 122 and 151 s late at p99. We believe that it could not drain them, but nine of the second run's twelve had last been redirected, and we did not trace them.
+- **We spoiled the first try of the second run,** by restarting each zone in turn while the generators downloaded their spaces. Nine of them gave up, and were started again.
+
+## What stands in the way
+
+1. **The day's live edits take about 97 of the 144 cores.** A third of that is the kernel, and most of the rest is small packets and wake-ups. [Tuning has given a tenth at a time](fixed-costs.md). The floor needs fewer packets for each follower.
+2. **A storm's edit costs 129 µs here, and 144 cores allow 88 with no slack.** No stage is over an eighth of it, so only [a change of the stored format](batches.md) would halve it.
+3. **A move costs too much to chase steal with,** since thousands of devices shake hands again, and absent ones dial the old leader.
+4. **These machines cannot show a p99 of 1 s.** Half of the generators were themselves a second late at p99.
+
+Restarting every node in turn, and the brief's three failures, have still not been run at this size.

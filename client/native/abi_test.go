@@ -8,7 +8,9 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -118,6 +120,51 @@ func TestBadInputIsAnError(t *testing.T) {
 	h.ask(counting, "0")
 	for _, config := range []string{`null`, `{"level":9,"path":"x"}`, `{"level":1,"path":"x","bundle":"7"}`} {
 		newHost(t).ask(`{"id":1,"do":"open","config":`+config+"}", badRequest)
+	}
+}
+
+func TestTextThatIsNotUnicodeIsRefusedAndNeverChanged(t *testing.T) {
+	h := opened(t, filepath.Join(t.TempDir(), "device"))
+	for _, title := range []string{"a\xffb", "\xed\xa0\x80", `\ud83d`, `\uDE00\uD83D`, `\ud83d\ud83d\ude00`, `\\\ud83dx`} {
+		h.ask(strings.Replace(creating, "Pump", title, 1), badRequest)
+	}
+	h.ask(strings.Replace(creating, "Pump", `\uD83D\ude00\\ud83d\u0000\ud7ff\ufffd`, 1), `{"key"`)
+	h.write(`{"id":3,"do":"get","record":"i",` + inspections + "}")
+	var got client.Record
+	if err := json.Unmarshal(h.next().Result, &got); err != nil || got.Fields["title"] != "😀\\ud83d\x00\ud7ff\ufffd" {
+		t.Errorf("the title is %q: %v", got.Fields["title"], err)
+	}
+}
+
+func TestASaveRefusesWhatItWouldIgnore(t *testing.T) {
+	h := opened(t, filepath.Join(t.TempDir(), "device"))
+	h.ask(creating, `{"key"`)
+	saving := func(op string) string {
+		return `{"id":3,"do":"save","space":"north:crew","ops":[{` + op + `,"collection":"inspections","shown":{"fields":{"id":"i"}}}]}`
+	}
+	for _, op := range []string{`"op":"delete","id":"i"`, `"op":"update","id":"j"`, `"op":"update","id":"i","increment":{"n":1}`, `"op":"update","id":"i","recount":{"n":1}`, `"op":"update","id":"i","parent":"p"`} {
+		h.ask(saving(op), badRequest)
+	}
+	h.ask(saving(`"op":"update","id":"i","set":{"title":"Valve"}`), `{"key"`)
+}
+
+var burst []byte
+
+func TestMemoryGoesBackToTheSystemAfterABurst(t *testing.T) {
+	newHost(t)
+	const burstBytes, forced = 64 << 20, "/gc/cycles/forced:gc-cycles"
+	held := func() uint64 {
+		return metric("/memory/classes/heap/objects:bytes") + metric("/memory/classes/heap/free:bytes")
+	}
+	for isReturned := false; !isReturned; isReturned = held() < burstBytes/2 {
+		before := metric(forced)
+		for automatic := metric("/gc/cycles/automatic:gc-cycles"); automatic == metric("/gc/cycles/automatic:gc-cycles"); {
+			burst = make([]byte, burstBytes)
+		}
+		for burst = nil; metric(forced) == before; {
+			time.Sleep(burstEnd / 10)
+		}
+		time.Sleep(burstEnd / 10)
 	}
 }
 

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
@@ -26,6 +28,7 @@ type table struct {
 
 func (t *table) add() int64 {
 	panics.Handle(t.abandonAll)
+	returnMemoryAfterBursts()
 	p := &port{calls: map[int64]*call{}, asks: map[int64]chan *request{}}
 	p.events.arrived.L = &p.events.mu
 	t.mu.Lock()
@@ -124,7 +127,11 @@ func (p *port) accept(text []byte) int {
 }
 
 // decode refuses a field that it does not know, since to ignore one could lose a part of an edit.
+// It also refuses text that is not Unicode, in which package json would put U+FFFD.
 func decode(text []byte, into any) error {
+	if !utf8.Valid(text) || hasLoneSurrogate(text) {
+		return &failure{badRequest, "the request is not UTF-8, or has half of a surrogate pair"}
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
@@ -133,6 +140,16 @@ func decode(text []byte, into any) error {
 		return &failure{badRequest, "something follows the request"}
 	}
 	return nil
+}
+
+// escapes matches those in JSON that can hide or be a surrogate. Its group is a surrogate with no partner.
+var escapes = regexp.MustCompile(`(?i)\\\\|\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f])`)
+
+func hasLoneSurrogate(text []byte) bool {
+	if !bytes.Contains(text, []byte(`\u`)) {
+		return false
+	}
+	return slices.ContainsFunc(escapes.FindAllSubmatch(text, -1), func(found [][]byte) bool { return found[1] != nil })
 }
 
 func offer[T any](to chan T, value T) {

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"encoding/json"
 	"maps"
 	"reflect"
 	"slices"
@@ -45,12 +46,18 @@ func (c *call) edit() (written, error) {
 }
 
 func (c *call) save() (written, error) {
-	if len(c.Ops) != 1 || c.Ops[0].Shown == nil {
-		return written{}, &failure{badRequest, "a save has one op, with the record that was shown"}
+	if len(c.Ops) != 1 || !c.Ops[0].isSave() {
+		return written{}, &failure{badRequest, "a save is one update that only sets fields, with the record that was shown"}
 	}
 	o := c.Ops[0]
 	e, next, err := c.space().Save(o.Collection, *o.Shown, o.fields())
 	return written{e, &next}, err
+}
+
+// isSave reports whether [client.Space.Save] would do all that the op says.
+func (o *op) isSave() bool {
+	onlySets := o.Op == lens.Update.String() && o.Parent == "" && len(o.Increment)+len(o.Recount) == 0
+	return onlySets && o.Shown != nil && o.ID == o.Shown.ID()
 }
 
 // fields returns Set, with whatever the user has left alone spelled as it was shown.
@@ -92,9 +99,9 @@ func respell(shown, before, after any) any {
 		shown, _ := shown.([]any)
 		before, _ := before.([]any)
 		result := slices.Clone(after)
-		for i, item := range after {
-			if was := origin(before, item, i); was >= 0 && len(shown) == len(before) {
-				result[i] = respell(shown[was], before[was], item)
+		for i, was := range origins(before, after) {
+			if was >= 0 && len(shown) == len(before) {
+				result[i] = respell(shown[was], before[was], after[i])
 			}
 		}
 		return result
@@ -102,21 +109,33 @@ func respell(shown, before, after any) any {
 	return after
 }
 
-// origin returns the index that an object had, by its id or else by its value, or -1.
-func origin(before []any, item any, index int) int {
-	object, isObject := item.(map[string]any)
-	id, hasID := object["id"].(string)
-	isSame := func(old any) bool {
-		oldObject, _ := old.(map[string]any)
-		return hasID && oldObject["id"] == id || reflect.DeepEqual(old, item)
+// origins returns the index that each item had, or -1. An object that has left its place is known by its id, or else by its value.
+func origins(before, after []any) []int {
+	first := make(map[string]int, len(before))
+	for i, item := range slices.Backward(before) {
+		first[identity(item)] = i
 	}
-	switch {
-	case index < len(before) && reflect.DeepEqual(before[index], item):
-		return index
-	case !isObject:
-		return -1
+	found := make([]int, len(after))
+	for i, item := range after {
+		_, isObject := item.(map[string]any)
+		if i < len(before) && reflect.DeepEqual(before[i], item) {
+			found[i] = i
+		} else if was, ok := first[identity(item)]; ok && isObject {
+			found[i] = was
+		} else {
+			found[i] = -1
+		}
 	}
-	return slices.IndexFunc(before, isSame)
+	return found
+}
+
+func identity(item any) string {
+	object, _ := item.(map[string]any)
+	if id, ok := object["id"].(string); ok {
+		return "#" + id
+	}
+	text, _ := json.Marshal(item) // it came as JSON
+	return string(text)
 }
 
 func (c *call) move() (written, error) {

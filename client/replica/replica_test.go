@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -16,7 +17,7 @@ var apps = must.Get(lens.New(must.Get(migration.Catalog("../../examples/fernholl
 
 func create(id string) string {
 	op := lens.NamedOp{Op: "create", Collection: "inspections", ID: id, Set: map[string]any{"title": id}}
-	return string((&wire.Edit{Ops: must.Get(apps.Resolve(1, []lens.NamedOp{op}))}).Append(nil))
+	return string((&wire.Edit{Ops: must.Get(lower.Resolve(apps, 1, []lens.NamedOp{op}))}).Append(nil))
 }
 
 func advance(r *replica.Replica, position uint64, bodies ...string) error {

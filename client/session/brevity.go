@@ -27,9 +27,10 @@ func (b *brevity) greeting(hello *wire.Hello) []wire.Frame {
 }
 
 // ended takes note of a connection that had opened. One that the server closed says nothing about the link.
-func (b *brevity) ended(closed, welcomed, short bool) {
-	if closed {
-		b.ticket = false
+// But a device whose token is refused can tell of its work only behind a Hello, where a brief connection leaves that out.
+func (b *brevity) ended(farewell *wire.Close, welcomed, short bool) {
+	if farewell != nil {
+		b.brief, b.ticket = b.brief && farewell.Cause != wire.NeedsAuth, false
 		return
 	}
 	b.brief, b.ticket = short, short && b.brief && (welcomed || !b.ticket)

@@ -365,7 +365,7 @@ func TestADeviceSyncsOverAnyLinkWhoseConnectionsLastAFewRoundTrips(t *testing.T)
 	}
 }
 
-// P13. These connections last three round trips, and the time that the bytes in docs/limits.md take.
+// P13. These connections last three round trips, and the time that the bytes in docs/reference/limits.md take.
 func TestADeviceSyncsOverConnectionsThatBarelyOutlastTheirHandshake(t *testing.T) {
 	for _, shape := range []link.Link{
 		{Kbit: 32, RoundTrip: 600 * time.Millisecond},

@@ -14,6 +14,8 @@ const (
 	maxPushBytes   = 256 << 10
 	// maxLosses is how often the size of a push is halved at most, which leaves a single part.
 	maxLosses = 8
+	// A push has a weave if that leaves it at least minRunsSaved fewer runs.
+	minRunsSaved = 8
 )
 
 // pushes are a device's pushes that have no verdicts. They outlive a connection, so that the next one continues
@@ -27,17 +29,22 @@ type pushes struct {
 	hasLost bool
 
 	decided Amount // of the present backlog
+	// avoidsWeaves says that the last Welcome was from a node that does not read them.
+	avoidsWeaves bool
 
 	// These are of the present connection.
 	rewind  bool         // the next push must be announced as the front of the queue
 	current *flight      // that the last Begin named
 	drops   []wire.Frame // still to be sent
 	pongs   int
+	// readsWeaves says that its Welcome has come, from a node that does.
+	readsWeaves bool
 }
 
 // A flight is one push.
 type flight struct {
-	runs  []wire.Run
+	push  wire.Push
+	runs  []wire.Run // one for each outcome; a stretch has no bodies
 	edits int
 	last  map[writer]uint64 // the highest number of each writer; nil unless more of the queue may follow at once
 	flow.Transfer
@@ -61,8 +68,37 @@ func (p *pushes) restart() {
 }
 
 func (p *pushes) reconnect() {
-	p.rewind, p.drops, p.pongs = false, nil, 0
+	p.rewind, p.drops, p.pongs, p.readsWeaves = false, nil, 0, false
 	p.restart()
+}
+
+func (p *pushes) welcome(can wire.Capabilities) {
+	p.readsWeaves = can&wire.CanWeave != 0
+	p.avoidsWeaves = !p.readsWeaves
+}
+
+// isHeldUp reports whether this connection has sent a weave that its node may ignore. It would then decide the next push too early (P5).
+func (p *pushes) isHeldUp() bool {
+	return !p.readsWeaves && slices.ContainsFunc(p.flights, func(f *flight) bool { return f.isSent() && len(f.push.Weave.Runs) > 0 })
+}
+
+func (f *flight) isSent() bool { return f.begun && f.Done() }
+
+// pack makes the flight's frame from some unpacked runs. The first is never in a weave, so any node decides something.
+func (f *flight) pack(runs []wire.Run, mayWeave bool) {
+	f.push.Runs, f.runs = runs, runs
+	if mayWeave && len(runs) > minRunsSaved {
+		if weave := wire.WeaveOf(runs[1:], runBytes); len(weave.Stretches)-len(weave.Runs) >= minRunsSaved {
+			f.push = wire.Push{Runs: runs[:1], Weave: weave}
+			copy(runs[1:], weave.Heads())
+		}
+	}
+	for _, some := range [][]wire.Run{f.push.Runs, f.push.Weave.Runs} {
+		for i := range some {
+			some[i].Edits = some[i].Edits.Pack()
+		}
+	}
+	f.Frame = wire.Freeze(wire.AppendFrame(nil, &f.push))
 }
 
 // build adds the next push, if there should be one. A backlog is sent as several at once. But edits that are
@@ -76,24 +112,20 @@ func (p *pushes) build(window *flow.Window, fill func(*Batch)) *flight {
 	if fill(&batch); batch.edits == 0 {
 		return nil
 	}
-	f := &flight{runs: batch.runs, edits: batch.edits}
-	if batch.full {
+	f := &flight{edits: batch.edits}
+	if f.pack(batch.runs, !p.avoidsWeaves); batch.full {
 		f.last = map[writer]uint64{}
-	}
-	for i := range f.runs {
-		run := &f.runs[i]
-		if run.Edits = run.Edits.Pack(); batch.full {
-			f.last[writerOf(run)] = run.Seq + uint64(run.Edits.Count) - 1
+		for _, run := range f.runs {
+			f.last[writerOf(&run)] = run.Seq + uint64(run.Edits.Count) - 1
 		}
 	}
-	f.Frame = wire.Freeze(wire.AppendFrame(nil, &wire.Push{Runs: f.runs}))
 	p.flights = append(p.flights, f)
 	return f
 }
 
 // unsent returns the first push that this connection has not wholly sent, or nil.
 func (p *pushes) unsent() *flight {
-	if i := slices.IndexFunc(p.flights, func(f *flight) bool { return !f.begun || !f.Done() }); i >= 0 {
+	if i := slices.IndexFunc(p.flights, func(f *flight) bool { return !f.isSent() }); i >= 0 {
 		return p.flights[i]
 	}
 	return nil

@@ -365,6 +365,7 @@ func (c *connection) welcome(f *wire.Welcome) error {
 	}
 	c.mu.Lock()
 	c.subject, c.node, c.epoch, c.refusal, c.can = f.Subject, f.Node, f.Epoch, f.Refusal, f.Can
+	c.pushes.welcome(f.Can)
 	first := c.welcomed.IsZero()
 	if first {
 		c.welcomed = time.Now()
@@ -394,17 +395,17 @@ func (c *connection) verdicts(f *wire.Verdicts) error {
 	if len(runs) == 0 || len(f.Outcomes) > len(runs) {
 		return fmt.Errorf("%w: verdicts on runs that were not sent", ErrProtocol)
 	}
-	decided, last := 0, wire.Decided
-	for i := 0; i < len(f.Outcomes) && last == wire.Decided && f.Outcomes[i].Status != wire.Incomplete; i++ {
-		if err := c.device.Outcome(&runs[i], &f.Outcomes[i]); err != nil {
-			c.mu.Lock()
-			c.pushes.flights, c.pushAt = nil, time.Now().Add(maxPatience) // the connection ends first
-			c.mu.Unlock()
-			return err
-		}
-		if last = f.Outcomes[i].Status; last == wire.Decided {
+	decided, answered, last := 0, 0, wire.Decided
+	for ; answered < len(f.Outcomes) && last == wire.Decided && f.Outcomes[answered].Status != wire.Incomplete; answered++ {
+		if last = f.Outcomes[answered].Status; last == wire.Decided {
 			decided++
 		}
+	}
+	if err := c.deliverOutcomes(runs[:answered], f.Outcomes[:answered]); err != nil {
+		c.mu.Lock()
+		c.pushes.flights, c.pushAt = nil, time.Now().Add(maxPatience) // the connection ends first
+		c.mu.Unlock()
+		return err
 	}
 	c.showHeld(last == wire.Unpublished)
 	wait := millis(f.Wait)

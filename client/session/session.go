@@ -72,7 +72,7 @@ type Device interface {
 	Snapshot(*wire.Snapshot) error
 	CaughtUp(*wire.CaughtUp) error
 	Denied(*wire.Denied) error
-	// Outcome is called for each run that was answered, in order.
+	// Outcome is called for each run that was answered, in order. A stretch of a [wire.Weave] counts as a run, and has no bodies.
 	Outcome(*wire.Run, *wire.Outcome) error
 	// Restored says that the cluster has a new epoch.
 	Restored(epoch uint64) error
@@ -99,6 +99,8 @@ type Joiner interface {
 	EndDownloads([]*wire.Snapshot) error
 	// Changes takes changes that came together, in place of Change, so that they can share a commit.
 	Changes([]*wire.Change) error
+	// Outcomes takes those of a push's first runs, in place of Outcome, for the same reason.
+	Outcomes([]wire.Run, []wire.Outcome) error
 }
 
 // An Asker is a [Device] that sends edits again only to ask for their present verdicts.

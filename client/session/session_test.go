@@ -341,3 +341,33 @@ func TestAQuestionAboutErasuresDoesNotWaitForTheFeeds(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+type reportingProbe struct{ *probe }
+
+func (reportingProbe) Fill(b *Batch)         { b.Add(&wire.Run{Space: space, Writer: 1, Seq: 1}, "edit") }
+func (reportingProbe) Report(r *wire.Report) { r.Pending.Count = 1 }
+
+func TestARefusedDeviceTellsOfItsWorkAlthoughAConnectionHasBeenLost(t *testing.T) {
+	url, accept := listen(t)
+	device := reportingProbe{&probe{ends: make(chan error, 64)}}
+	t.Cleanup(New(Network{URLs: []string{url}}, device, space).Start(t.Context()))
+	lost := accept()
+	expect[*wire.Hello](lost)
+	expect[*wire.Report](lost)
+	expect[*wire.Follow](lost)
+	expect[*wire.Push](lost) // so the device lists it as kept from now on
+	lost.socket.CloseNow()
+
+	brief := accept()
+	expect[*wire.Hello](brief)
+	expect[*wire.Brief](brief)
+	brief.send(&wire.Close{Cause: wire.NeedsAuth})
+
+	last := accept()
+	expect[*wire.Hello](last)
+	if report, _, _ := wire.NextFrame(last.unread); !reflect.DeepEqual(report, &wire.Report{Pending: wire.Tally{Count: 1}}) {
+		t.Fatalf("behind the Hello is %#v", report)
+	}
+	expect[*wire.Report](last)
+	expect[*wire.Kept](last)
+}

@@ -66,6 +66,19 @@ func (c *connection) saveGathered() error {
 	return err
 }
 
+// deliverOutcomes has several outcomes share a commit.
+func (c *connection) deliverOutcomes(runs []wire.Run, outcomes []wire.Outcome) error {
+	if device, ok := c.device.(Joiner); ok && len(runs) > 1 {
+		return device.Outcomes(runs, outcomes)
+	}
+	for i := range runs {
+		if err := c.device.Outcome(&runs[i], &outcomes[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // saveTogether checks each frame against its feed, and delivers those that are not stale together. It fails as [saveFeed] does.
 func saveTogether[F any](c *connection, frames []F, spaceOf func(F) string, take func(*feed, F) (bool, error), deliver func(Joiner, []F) error) error {
 	var fresh []F

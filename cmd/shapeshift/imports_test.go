@@ -14,14 +14,15 @@ const module = "github.com/shapeshift-sync/shapeshift/"
 // layers is the design, from the bottom. A package may import only those of lower layers. One that
 // is not listed belongs with the folder that it is in, and the two may import each other.
 var layers = [][]string{
-	{"internal/release01"},
+	{"release01"},
 	{"model/value", "js/console", "internal/contain", "internal/descriptors", "internal/must", "internal/pause", "internal/prefetch"},
 	{"model/expr", "internal/budget", "internal/edge/socket", "internal/edge/filestore"},
 	{"model/schema"},
 	{"model/threeway", "model/items"},
 	{"model/lens"},
-	{"model/wire", "model/rules"},
-	{"internal/ops/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/judge", "lab/link", "lab/mutants", "lab/postgres"},
+	{"model/lower", "model/wire", "model/rules"},
+	{"release01/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/judge", "lab/link", "lab/mutants", "lab/postgres"},
+	{"release01/device"},
 	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
 	{"internal/edge/ownership", "internal/edge/pieces", "internal/edge/polling", "internal/ops/admin", "internal/shard/command"},
@@ -37,12 +38,12 @@ var layers = [][]string{
 	{"internal/shard/upkeep"},
 	{"internal/shard/machine"},
 	{"internal/shard/shardtest"},
-	{"internal/shard/feed", "internal/shard/reads", "internal/shard/routing", "internal/ops/expiry", "internal/ops/pulse", "internal/ops/repair", "internal/ops/scrub"},
-	{"internal/edge/presence", "internal/edge/revocation", "internal/ops/check", "internal/ops/importer", "internal/ops/revert", "internal/ops/sink", "internal/ops/webhook"},
+	{"internal/shard/feed", "internal/shard/reads", "internal/shard/routing", "internal/services/expiry", "internal/services/pulse", "internal/services/repair", "internal/services/scrub"},
+	{"internal/edge/presence", "internal/edge/revocation", "internal/services/check", "internal/ops/importer", "internal/ops/revert", "internal/ops/sink", "internal/ops/webhook"},
 	{"internal/edge/files", "internal/ops/source"},
-	{"internal/ops/backup", "internal/ops/erasure"},
-	{"internal/ops/lasting"},
-	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/ops/upgrade"},
+	{"internal/ops/backup", "internal/services/erasure"},
+	{"internal/services/lasting"},
+	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "release01/upgrade"},
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet", "lab/released"},
 	{"internal/ops/cli", "lab/sim"},
@@ -51,7 +52,7 @@ var layers = [][]string{
 
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors
 // test them against the TypeScript ones.
-var pure = []string{"model/value", "model/expr", "model/schema", "model/schema/itemwise", "model/threeway", "model/lens", "model/rules", "model/wire", "model/flow",
+var pure = []string{"model/value", "model/expr", "model/schema", "model/schema/itemwise", "model/threeway", "model/lens", "model/lower", "model/rules", "model/wire", "model/flow",
 	"model/items", "model/pending", "model/resolve", "model/resolve/field"}
 
 var effects = []string{"os", "net", "syscall", "log", "math/rand", "crypto/rand"}
@@ -90,12 +91,11 @@ func fault(from, imported string) string {
 		switch folder, importedLayer := place(ours); {
 		case folder != home && importedLayer >= layer:
 			return "it is not in a lower layer"
-		case within(ours, "internal/release01") && !within(from, "internal/release01", "internal/ops/upgrade", "client"):
+		case within(ours, "release01") && !within(from, "release01", "client") && ours != "release01/upgrade":
 			return "only an upgrade reads what release 0.1 stored"
-		case within(from, "client") && (ours == "internal/ops/upgrade/cells" || strings.HasPrefix(ours, "internal/release01/") && ours != "internal/release01/space"):
 		case ours == "internal/must" && !strings.HasSuffix(from, "test"):
 			return "that is only for tests"
-		case within(from, "client") && within(ours, "internal", "model/resolve", "model/expr/cel", "model/schema/migration"):
+		case within(from, "client", "release01/device") && (ours == "release01" || within(ours, "internal", "release01/space", "model/resolve", "model/expr/cel", "model/schema/migration")):
 			return "a device carries neither the server nor the compiler"
 		}
 		return ""

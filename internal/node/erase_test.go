@@ -208,41 +208,50 @@ func TestARestoreErasesWhatALaterBackupBesideItHasErased(t *testing.T) {
 	second.holdOnly([]string{"kept-other."})
 }
 
+// command runs the binary against the site, and returns what it prints. An error has that too.
+// As an operator would, it repeats a command that says that a stalled node has kept it from finishing.
+func (s *site) command(args ...string) (string, error) {
+	for deadline := time.Now().Add(patience); ; {
+		out, err := exec.CommandContext(s.ctx, localtest.Binary(s.t), append(args, "--url", s.URLs[0])...).CombinedOutput()
+		if err == nil {
+			return string(out), nil
+		} else if !strings.Contains(string(out), "is safe to send again") || time.Now().After(deadline) {
+			return string(out), fmt.Errorf("%w: %s", err, out)
+		}
+	}
+}
+
 func TestErasingAgainTakesNoChildThatTheListLacks(t *testing.T) {
 	t.Parallel()
 	first, dir := start(t, local.Config{Shards: 1, Migrations: migrations}), t.TempDir()
-	run := func(s *site, args ...string) (string, error) {
-		out, err := exec.CommandContext(s.ctx, localtest.Binary(t), append(args, "--url", s.URLs[0])...).CombinedOutput()
-		return string(out), err
-	}
 	photo := func(op, id, job string, set map[string]any) lens.NamedOp {
 		return lens.NamedOp{Op: op, Collection: "inspections.photos", ID: id, Parent: job, Set: set}
 	}
 	first.check(first.edit(crew, "ana", "", titled("create", "wrong", "gone-wrong."), titled("create", "right", "kept-right."), titled("create", "whole", "gone-whole."),
 		photo("create", "spared", "wrong", map[string]any{"url": "kept-photo."}), photo("create", "listed", "whole", map[string]any{"url": "gone-photo."})))
-	must.Get(run(first, "backup", filepath.Join(dir, "backup")))
+	must.Get(first.command("backup", filepath.Join(dir, "backup")))
 	first.check(first.edit(crew, "bo", "", photo("update", "spared", "right", nil)))
 	for _, id := range []string{"wrong", "whole"} {
-		must.Get(run(first, "erase", "record", crew, "inspections", id, "--version", "5"))
+		must.Get(first.command("erase", "record", crew, "inspections", id, "--version", "5"))
 	}
 	list := filepath.Join(t.TempDir(), "erasures.ndjson") // a restore would find it beside the backup
-	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
+	first.check(os.WriteFile(list, []byte(must.Get(first.command("erase", "list"))), 0o600))
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
 	must.Do(t, os.RemoveAll(must.Get(backup.Open(filepath.Join(dir, "backup"))).FileStore)) // or the restore would find the erasures there
-	must.Get(run(second, "restore", filepath.Join(dir, "backup")))
-	if out, err := run(second, "erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) || !strings.Contains(out, "2 of 3") {
+	must.Get(second.command("restore", filepath.Join(dir, "backup")))
+	if out, err := second.command("erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) || !strings.Contains(out, "2 of 3") {
 		t.Fatalf("got %v: %s", err, out)
 	}
 	second.check(second.edit(crew, "bo", "", photo("update", "spared", "right", nil)))
-	must.Get(run(second, "erase", "again", list))
+	must.Get(second.command("erase", "again", list))
 	second.holdOnly([]string{"kept-photo.", "kept-right."})
 
 	// Nor does a restore that finds the list.
 	must.Do(t, os.Rename(list, filepath.Join(dir, "erasures.ndjson")))
 	third := start(t, local.Config{Shards: 1})
-	out, err := run(third, "restore", filepath.Join(dir, "backup"))
-	if left := must.Get(run(third, "export")); err == nil || !strings.Contains(out, `"spared"`) || !strings.Contains(left, "kept-photo.") || strings.Contains(left, "gone-photo.") {
+	out, err := third.command("restore", filepath.Join(dir, "backup"))
+	if left := must.Get(third.command("export")); err == nil || !strings.Contains(out, `"spared"`) || !strings.Contains(left, "kept-photo.") || strings.Contains(left, "gone-photo.") {
 		t.Errorf("got %v: %s\nwhich left %s", err, out, left)
 	}
 }
@@ -252,10 +261,6 @@ func TestErasingAgainTakesNoItemThatWasGivenAway(t *testing.T) {
 	dir, versions := t.TempDir(), t.TempDir()
 	for i, step := range []string{`{create: jobs, fields: {photos: {type: array, of: {url: string}}}}`, `{extract: jobs.photos, into: photos, parent: job}`} {
 		must.Do(t, os.WriteFile(filepath.Join(versions, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, step), 0o600))
-	}
-	run := func(s *site, args ...string) (string, error) {
-		out, err := exec.CommandContext(s.ctx, localtest.Binary(t), append(args, "--url", s.URLs[0])...).CombinedOutput()
-		return string(out), err
 	}
 	write := func(s *site, writer string, ops ...lens.NamedOp) {
 		verdicts := must.Get(s.Submit(s.ctx, crew, model.Edits{Version: 2, Writer: writer, Edits: []model.Edit{{Seq: 1, Ops: ops}}}))
@@ -270,19 +275,19 @@ func TestErasingAgainTakesNoItemThatWasGivenAway(t *testing.T) {
 	first, give := start(t, local.Config{Shards: 1, Migrations: versions}), photo("update", "spared", map[string]any{"job": "right"})
 	write(first, "ana", job("wrong"), job("right"),
 		photo("create", "spared", map[string]any{"job": "wrong", "url": "kept-photo."}), photo("create", "other", map[string]any{"job": "wrong", "url": "gone-photo."}))
-	must.Get(run(first, "backup", filepath.Join(dir, "backup")))
+	must.Get(first.command("backup", filepath.Join(dir, "backup")))
 	write(first, "bo", give)
-	must.Get(run(first, "erase", "record", crew, "jobs", "wrong", "--version", "2"))
+	must.Get(first.command("erase", "record", crew, "jobs", "wrong", "--version", "2"))
 	list := filepath.Join(t.TempDir(), "erasures.ndjson") // a restore would find it beside the backup
-	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
+	first.check(os.WriteFile(list, []byte(must.Get(first.command("erase", "list"))), 0o600))
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
 	must.Do(t, os.RemoveAll(must.Get(backup.Open(filepath.Join(dir, "backup"))).FileStore)) // or the restore would find the erasures there
-	must.Get(run(second, "restore", filepath.Join(dir, "backup")))
-	if out, err := run(second, "erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) {
+	must.Get(second.command("restore", filepath.Join(dir, "backup")))
+	if out, err := second.command("erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) {
 		t.Fatalf("got %v: %s", err, out)
 	}
 	write(second, "bo", give)
-	must.Get(run(second, "erase", "again", list))
+	must.Get(second.command("erase", "again", list))
 	second.holdOnly([]string{"kept-photo."})
 }

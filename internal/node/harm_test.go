@@ -23,8 +23,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/services/scrub"
 )
 
 // These tests know nothing of what a node's files mean. They harm whatever files they find.

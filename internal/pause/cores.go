@@ -30,6 +30,13 @@ type Lease struct {
 // NewLease returns a lease, which must be ended.
 func (c *Cores) NewLease() *Lease { return &Lease{cores: c} }
 
+// AreAwaited reports whether some computation waits for a core.
+func (c *Cores) AreAwaited() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.line) > 0
+}
+
 // Await waits for a core, and holds it for a term. Of those that wait, the lowest rank goes first.
 func (l *Lease) Await(ctx context.Context, rank int64, term time.Duration) error {
 	c, w := l.cores, &waiter{rank: rank, called: make(chan struct{})}

@@ -15,6 +15,9 @@ import (
 const (
 	minStretch, maxStretch = 500 * time.Microsecond, 25 * time.Millisecond
 	briskRound             = 10 * time.Millisecond
+	// awaitedStretch replaces minStretch while other computations wait in line for the core. The node is then short of CPU, and
+	// each round makes both the computation and the other work fetch their code and data again. journal/a-full-node.md has the measurements.
+	awaitedStretch = 4 * time.Millisecond
 	// stretchesPerRound is more than pass for each core in one round, or their own work would make the rounds ever longer.
 	stretchesPerRound = 6
 	// While more than crowdPerCore wait to go on, a computation does not yield until it has worked for briefComputation. Most are done by
@@ -35,10 +38,12 @@ type Yielder struct {
 	// Line, if set, is shared by computations of which the oldest should be finished first. Otherwise all take turns.
 	Line *Turnstile
 	// Lease, if set, does not run out while the computation waits here.
-	Lease   *Lease
-	woke    time.Time
-	rank    int64
-	stretch time.Duration
+	Lease *Lease
+	// IsUrgent says that others wait for the computation, and that it has a deadline. It then stands back as seldom as any may.
+	IsUrgent bool
+	woke     time.Time
+	rank     int64
+	stretch  time.Duration
 }
 
 // yielders keeps hundreds of computations from all going on in one round.
@@ -47,7 +52,7 @@ var yielders = Turnstile{Slice: 4 * time.Millisecond, PerCore: 2}
 // Yield lets other work go first, if it has not done so for a while. Its first call only starts the clock.
 func (y *Yielder) Yield() {
 	if y.woke.IsZero() {
-		y.woke, y.rank, y.stretch = time.Now(), Arrival(), minStretch
+		y.woke, y.rank, y.stretch = time.Now(), Arrival(), y.leastStretch()
 	} else if worked := time.Since(y.woke); worked > y.stretch && !y.isBetterFinished(worked) {
 		if isACoreIdle() {
 			y.woke = time.Now()
@@ -56,7 +61,7 @@ func (y *Yielder) Yield() {
 		began := time.Now()
 		defer y.Lease.suspend()()
 		Round()
-		y.stretch = min(max((time.Since(began)-briskRound)/stretchesPerRound, minStretch), maxStretch)
+		y.stretch = min(max((time.Since(began)-briskRound)/stretchesPerRound, y.leastStretch()), maxStretch)
 		if y.Line != nil {
 			_ = y.Line.Pass(context.Background(), y.rank)
 		} else {
@@ -65,6 +70,16 @@ func (y *Yielder) Yield() {
 		y.woke = time.Now()
 		y.Waited += y.woke.Sub(began)
 	}
+}
+
+func (y *Yielder) leastStretch() time.Duration {
+	if y.IsUrgent {
+		return maxStretch
+	} else if y.Lease != nil && y.Lease.cores.AreAwaited() {
+		return awaitedStretch
+	}
+	// Any core's round serves the whole node, so with more cores each need stand back less often.
+	return min(minStretch*time.Duration(max(runtime.GOMAXPROCS(0)/2, 1)), awaitedStretch)
 }
 
 // isBetterFinished reports whether a computation that has worked for so long since it last yielded should carry on.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -116,4 +117,38 @@ func TestABriefComputationDoesNotJoinALongLine(t *testing.T) {
 	if !fresh.isBetterFinished(time.Millisecond) || fresh.isBetterFinished(briefComputation) || old.isBetterFinished(time.Millisecond) {
 		t.Error("only a computation that has just begun should carry on")
 	}
+}
+
+func TestAnUrgentComputationDoesNotStandBackBeforeTheLongestStretch(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	y := Yielder{IsUrgent: true}
+	if y.Yield(); y.stretch != maxStretch {
+		t.Errorf("at first it works for %v", y.stretch)
+	}
+	y.woke = y.woke.Add(-2 * maxStretch)
+	if y.Yield(); y.Waited == 0 || y.stretch != maxStretch {
+		t.Errorf("it has then stood back for %v, and works for %v", y.Waited, y.stretch)
+	}
+}
+
+func TestAComputationStandsBackLessOftenWhileOthersWaitForItsCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		var c Cores
+		holder := takeAll(&c, time.Hour)[0]
+		stretch := func() time.Duration {
+			y := Yielder{Lease: holder}
+			y.Yield()
+			return y.stretch
+		}
+		if got := stretch(); got != minStretch {
+			t.Errorf("alone, it works for %v at a time", got)
+		}
+		next := c.NewLease()
+		go func() { _ = next.Await(t.Context(), 0, time.Hour) }()
+		if synctest.Wait(); stretch() != awaitedStretch {
+			t.Errorf("with another in line, it works for %v at a time", stretch())
+		}
+		holder.End()
+	})
 }

@@ -1512,6 +1512,12 @@ A file says so if its bug is still open.
 
 ## Found in release 0.4 before it was released
 
+- [A kept change brought back an item that a colleague had removed, and she was not told](kept-stray-undoes-a-waiting-removal.md)
+- [After a restore, the PostgreSQL source doubled a device's addition, or lost the office's](source-miscounts-parts-that-wait.md)
+- [`erase record` failed in a test on an overloaded machine](test-of-erasure-meets-a-stalled-node.md)
+- [A refused device did not tell operators of its pending edits](refused-device-hides-its-work.md)
+- [A test of followers compared a copy with records from before a repair](test-of-a-follower-races-a-repair.md)
+- [A test's abandoned client packed into its successor's storage](abandoned-client-packs-in-a-test.md)
 - [A node's pause is charged to whoever was reading or writing](pause-is-charged-to-a-reader.md)
 - [When every disk stalled at once, two nodes were handed all the shards](disks-that-stall-together-crowd-two-nodes.md)
 - [The judge of histories blamed a device for showing a pending figure rightly](judge-lacked-a-figures-revision.md)
@@ -1522,7 +1528,7 @@ A file says so if its bug is still open.
 
 ## Limits
 
-[The manual](../../docs/limits.md) states each of these.
+[The manual](../../docs/reference/limits.md) states each of these.
 
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)

@@ -18,4 +18,4 @@ Some 130 more that had been wrong with a conflict are now right. Four that had m
 In some 2,900 others, the fix made about 190 results right and no right one wrong. It gave 3 right ones a conflict and took one from 82, of which the 14 that we read had been needless. One that was wrong with a conflict is now wrong in another way, with a conflict.
 
 The cost shows in a long backlog that adds and removes items in turn, even if they have a key. On an overloaded machine, 1,000 such edits to an array of 20 items took 19 s to sync in place of 12 s, and the next read took 1.7 s in place of 0.2 s.
-With 600 edits to 150 items, that was 53 s in place of 28 s, and 11 s in place of 2.5 s. No edit was rejected. A run of 3,000 edits was not finished, so we do not know whether it reaches [the quota](../../docs/limits.md#quotas).
+With 600 edits to 150 items, that was 53 s in place of 28 s, and 11 s in place of 2.5 s. No edit was rejected. A run of 3,000 edits was not finished, so we do not know whether it reaches [the quota](../../docs/reference/limits.md#quotas).

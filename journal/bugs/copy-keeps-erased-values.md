@@ -21,7 +21,7 @@ In a test whose writers change rows 16 times as fast as the link carries them, t
 Erasures are not held back, since one that has begun elsewhere must reach this shard within its hour. So the bug is left where four more passes must hurry though edits wait, as when an admin erases one field after another. The same may happen if small edits lead to far larger folds later.
 Where the log is much smaller than the rows that it changes, a receiver could instead apply it to the spaces that it has so far. But one command can decide edits to several spaces.
 
-**Test.** What is left is a limit of the link, by the argument above, and [the guide states it](../../docs/limits.md#erasures-during-a-copy-of-a-shard). What is fixed is shown by `TestACopyOfAShardWhoseEditsOutpaceItKeepsNoErasedValues` and the others in `internal/shard/store/transfer_test.go`, and by
+**Test.** What is left is a limit of the link, by the argument above, and [the guide states it](../../docs/reference/limits.md#erasures-during-a-copy-of-a-shard). What is fixed is shown by `TestACopyOfAShardWhoseEditsOutpaceItKeepsNoErasedValues` and the others in `internal/shard/store/transfer_test.go`, and by
 `TestALeaderHoldsBackTheCommandsThatOutpaceACopy` and
 `TestACopyGoesOnFromALaterStateAndTheLeaderLetsGoOfWhatIsOlder` in `internal/replication/cluster/stalls_test.go`.
 

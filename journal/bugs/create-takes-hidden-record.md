@@ -1,6 +1,6 @@
 # To create a record destroys one of another collection that has the same id
 
-**How it showed.** A table had been [split into `alarms` and `tags`](../../docs/cookbook.md#a-table-of-keys-and-values-becomes-typed-collections). An app that knows only those two created an alarm, and then a tag with the same id. Both were applied, and the alarm was gone, with no conflict. A `delete` of that id in `tags`, over HTTP, also deletes the alarm. Likewise an old app's create overwrote a record that a filter `for: older` hides from it, and the old app could not read what it had created.
+**How it showed.** A table had been [split into `alarms` and `tags`](../../docs/reference/cookbook.md#a-table-of-keys-and-values-becomes-typed-collections). An app that knows only those two created an alarm, and then a tag with the same id. Both were applied, and the alarm was gone, with no conflict. A `delete` of that id in `tags`, over HTTP, also deletes the alarm. Likewise an old app's create overwrote a record that a filter `for: older` hides from it, and the old app could not read what it had created.
 
 **Cause.** The sides of a partition or a filter are one stored table, and a create of a live id is an update. Nothing asked whether the writer's collection shows that record.
 

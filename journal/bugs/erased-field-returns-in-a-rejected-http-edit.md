@@ -8,6 +8,6 @@
 
 **Fix.** Once any field has been erased, each rejected HTTP edit asks for that search.
 
-**Test.** `TestValuesThatAnyKindOfWriteHasPlantedAreFoundNowhereAfterAnErasure` in [planted_test.go](../../internal/ops/erasure/planted_test.go).
+**Test.** `TestValuesThatAnyKindOfWriteHasPlantedAreFoundNowhereAfterAnErasure` in [planted_test.go](../../internal/services/erasure/planted_test.go).
 
 **Cost.** One row, and a search of the log from that edit on, for such rejections.

@@ -8,6 +8,6 @@
 
 **Fix.** It follows lists to any depth, in `set` as in `base`. An erased item keeps its id. An item of a base that has no id is blanked if any item of its table has been erased.
 
-**Test.** `TestValuesThatAnyKindOfWriteHasPlantedAreFoundNowhereAfterAnErasure` in [planted_test.go](../../internal/ops/erasure/planted_test.go).
+**Test.** `TestValuesThatAnyKindOfWriteHasPlantedAreFoundNowhereAfterAnErasure` in [planted_test.go](../../internal/services/erasure/planted_test.go).
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** [The list has them now](restore-erases-a-photo-that-another-record-names.md), and a restore erases each again unless something names it.
 
-**Test.** `TestARestoreErasesJustTheFilesThatTheFirstErasureTook` in [planted_test.go](../../internal/ops/erasure/planted_test.go).
+**Test.** `TestARestoreErasesJustTheFilesThatTheFirstErasureTook` in [planted_test.go](../../internal/services/erasure/planted_test.go).
 
 **Cost.** One call for each such file.

@@ -10,6 +10,6 @@ We had first tried a floor in the test of the pacing: edits go on as long as the
 At 32, which small edits to many pages can reach, `TestACopyOfAShardWhoseEditsOutpaceItKeepsNoErasedValues` failed: a pass lasted for over an hour. To keep erased values is worse than to delay an edit, so we did not keep the floor.
 Nor can the erasures' bytes simply be left out of the count. An erasure has its space folded at once, and one fold writes the pages of both the erasure and the edits before it.
 
-**Test.** [paced_test.go](../../internal/ops/erasure/paced_test.go). The run on real nodes was not repeated. Since release 0.4 [a new erasure of any kind heeds every shard](../confirming-an-erasure.md#erasures-during-a-copy). What is left is those under way, and [the guide states it](../../docs/limits.md#erasures-during-a-copy-of-a-shard).
+**Test.** [paced_test.go](../../internal/services/erasure/paced_test.go). The run on real nodes was not repeated. Since release 0.4 [a new erasure of any kind heeds every shard](../confirming-an-erasure.md#erasures-during-a-copy). What is left is those under way, and [the guide states it](../../docs/reference/limits.md#erasures-during-a-copy-of-a-shard).
 
 **Cost.** While a copy is paced, an erasure takes longer, and may get 503.

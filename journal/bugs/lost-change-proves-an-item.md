@@ -9,6 +9,6 @@ Her retry is worked out again, and still adds nothing. There is one saw where th
 
 **Test.** "a retry adds its item beside a colleague's equal one, if a restore loses the change" in `js/client/test/restores.test.ts`.
 
-**Cost.** A device can find such a loss only for [the edits that it has kept](../../docs/sdk.md#a-full-or-damaged-storage), and a full one gives those up. It then [doubts the conflict at any restore](unkept-change-proves-an-item.md).
+**Cost.** A device can find such a loss only for [the edits that it has kept](../../docs/reference/sdk.md#a-full-or-damaged-storage), and a full one gives those up. It then [doubts the conflict at any restore](unkept-change-proves-an-item.md).
 
 **Review.** We broke it in two ways, and both are fixed. A device that had given up its kept edits [still left the item out](unkept-change-proves-an-item.md). And a chained conflict that came again after the restore [was stored as its own predecessor](undone-conflict-follows-itself.md).

@@ -8,6 +8,6 @@
 
 **Fix.** It does so too. The tablet drops its copy when the upload is refused, or [when the erasure is announced](device-keeps-the-photo-of-a-rejected-edit.md).
 
-**Test.** `TestValuesThatAnyKindOfWriteHasPlantedAreFoundNowhereAfterAnErasure` in [planted_test.go](../../internal/ops/erasure/planted_test.go).
+**Test.** `TestValuesThatAnyKindOfWriteHasPlantedAreFoundNowhereAfterAnErasure` in [planted_test.go](../../internal/services/erasure/planted_test.go).
 
 **Cost.** None.

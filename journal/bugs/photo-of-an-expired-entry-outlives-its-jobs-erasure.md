@@ -8,6 +8,6 @@
 
 **Fix.** A record that expires passes its notes on to its parents. That cannot be made up for an entry that expired under release 0.2 and has left the log, whose file goes once it is unused.
 
-**Test.** `TestAnEntryThatExpiresLeavesItsFilesToItsParent` in [expiry_test.go](../../internal/ops/expiry/expiry_test.go).
+**Test.** `TestAnEntryThatExpiresLeavesItsFilesToItsParent` in [expiry_test.go](../../internal/services/expiry/expiry_test.go).
 
 **Cost.** One more small row for each such file and ancestor.

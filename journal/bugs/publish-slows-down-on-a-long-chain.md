@@ -8,6 +8,6 @@
 
 **Fix.** A field is looked up once for a whole report, through an index. A lens that reads no field of wide items is tried on two sets of values. Of several versions that are checked at once, only the last is compared with every version in use. All 500 versions of that chain are now planned and checked in 25 s on busy cores. A version is refused if it would give one field more than 2,097,152 slots times lenses, since every slot holds a route through them all.
 
-**Test.** [long_chain_test.go](../../internal/ops/check/long_chain_test.go) counts the work, and [chain_test.go](../../model/schema/migration/chain_test.go) has the refusal.
+**Test.** [long_chain_test.go](../../internal/services/check/long_chain_test.go) counts the work, and [chain_test.go](../../model/schema/migration/chain_test.go) has the refusal.
 
 **Cost.** A node still compiles the whole catalog for each version that it publishes. So one command that published 499 of these timed out after 330, in two minutes on busy cores. [The command now goes on by itself](long-publish-times-out.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A scan that has lost a file begins again at once. The 15 s, and what a whole scan must find, are unchanged.
 
-**Test.** [random_test.go](../../internal/ops/erasure/random_test.go).
+**Test.** [random_test.go](../../internal/services/erasure/random_test.go).
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `side` is an enum, so no such row can be made. A migration that somebody has already copied from the recipe is not changed by this.
 
-**Test.** The recipe's own vector, in [the cookbook](../../docs/cookbook.md).
+**Test.** The recipe's own vector, in [the cookbook](../../docs/reference/cookbook.md).
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a restore read the other copies of these lists. After a recovery nothing gave the directory back what the surviving nodes and the file store still had.
 
-**Fix.** [Package lasting](../../internal/ops/lasting) keeps revocations, erasures and orders to set edits aside as one set of lists that only grow. In the first epoch after a recovery, a node takes their union over the file store and the other nodes before it serves, and notes in the directory that this is done. At first only a node that had restarted waited for that. The test then failed on busy cores, since a node that runs on an old disk is already serving when the recovery is ordered. A node that was away gives its copy back when it returns. The first shard's leader repeats the erasures that are missing. To have only the survivors give their copies back would have let an emptied node serve before they did (reasoned, not built).
+**Fix.** [Package lasting](../../internal/services/lasting) keeps revocations, erasures and orders to set edits aside as one set of lists that only grow. In the first epoch after a recovery, a node takes their union over the file store and the other nodes before it serves, and notes in the directory that this is done. At first only a node that had restarted waited for that. The test then failed on busy cores, since a node that runs on an old disk is already serving when the recovery is ordered. A node that was away gives its copy back when it returns. The first shard's leader repeats the erasures that are missing. To have only the survivors give their copies back would have let an emptied node serve before they did (reasoned, not built).
 
 **Test.** `TestATokenStaysRevokedWhenTheDirectoryIsLost` and `TestAnOldDiskUndoesNoRevocationAndNoErasure` in [lasting_test.go](../../internal/ops/backup/lasting_test.go).
 

@@ -1,6 +1,6 @@
 # A write to a field that is made from child rows is acknowledged and never shows
 
-**How it showed.** With the recipe [Child rows become a field](../../docs/cookbook.md#child-rows-become-a-field), an old app added a current posting, Bath. Ana, offline on the new version, set `facility` to Hull, and synced last. Her edit was applied, but her version reads Bath, and nobody has a conflict. Hull is in a second current row. If there was an earlier posting, which the old app ended, Hull has replaced the facility of that past posting.
+**How it showed.** With the recipe [Child rows become a field](../../docs/reference/cookbook.md#child-rows-become-a-field), an old app added a current posting, Bath. Ana, offline on the new version, set `facility` to Hull, and synced last. Her edit was applied, but her version reads Bath, and nobody has a conflict. Hull is in a second current row. If there was an earlier posting, which the old app ended, Hull has replaced the facility of that past posting.
 
 **Cause.** The device turns a write to the field into an op on the row that it sees as the first, or on a new one. Another row could become the first before the op arrived.
 

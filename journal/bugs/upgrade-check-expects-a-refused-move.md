@@ -3,7 +3,7 @@
 **Symptom.** Seed 4 of [the busy clusters](../../lab/upgrade/seeds.test.mjs) once ended with an inspection in `south:crew`, where release 0.1 had it in `east:crew`. Its sum was right. The runs that we then made of that seed passed.
 
 **Cause.** The check repeats each request that had no answer when the cluster was killed, once on release 0.1 and once on the upgraded copy. This release
-[refuses to move a record while a rule holds an edit to it](../../docs/moves.md#what-moves), and release 0.1 moved it. So the two differ whenever the kill catches a move
+[refuses to move a record while a rule holds an edit to it](../../docs/reference/moves.md#what-moves), and release 0.1 moved it. So the two differ whenever the kill catches a move
 of such a record before that has begun. The seed does not fix which requests the kill catches. The product was right.
 
 **How we know.** The failed run kept no list of its requests. But the message shows that the record had one without an answer, and to add such a move by hand gave the same two lines in both of two runs.

@@ -24,7 +24,7 @@ The decisions are in [a command that cannot prove its result](../commands-that-c
 | S30 | A photo is served after its erasure returns | Fixed, and [later](server.md) for a race that is only reasoned | The erasure searches every shard for dooms, and answers 503 until they are done | [loans_test.go](../../internal/edge/files/loans_test.go) |
 | S31 | A held photo outlives a new erasure | Fixed, and [later](server.md) for two fields of one table's items | A new field's erasure and a late edit take it | [kept-photos.test.js](../../lab/bugs/kept-photos.test.js) |
 | New | `erase again` of a field destroys a photo that was kept | Fixed | The release waits for the space | The same |
-| S32 | Erasures during a copy hold edits, and keep values | Refused, and a proof for those under way | A new one gets 503. The copy logs that it keeps values | [paced_test.go](../../internal/ops/erasure/paced_test.go), [transfer_test.go](../../internal/shard/store/transfer_test.go) |
+| S32 | Erasures during a copy hold edits, and keep values | Refused, and a proof for those under way | A new one gets 503. The copy logs that it keeps values | [paced_test.go](../../internal/services/erasure/paced_test.go), [transfer_test.go](../../internal/shard/store/transfer_test.go) |
 | S33 | An item's earlier values stay in another record's history | Refused | Both answers name that record, and its erasure removes them | [moved-item-outlives-erasure.test.js](../../lab/bugs/moved-item-outlives-erasure.test.js) |
 | S34 | A contractor's values stayed, once | **Not called fixed** | See below | [stories.test.ts](../../lab/checks/lifecycle/stories.test.ts) |
 
@@ -60,7 +60,7 @@ Each story was played on release 0.3 and on this one, unless it needs both.
 |---|---|---|
 | An erasure without `now` after a restore, among nodes of both releases | A plain 200 whenever an old node led the shard | Refused. [previous_test.go](../../lab/compat/previous_test.go) |
 | An erasure beside a stream of late edits with photos | 503 for as long as the stream lasted | Fixed. [erasure-beside-late-edits.test.js](../../lab/bugs/erasure-beside-late-edits.test.js) |
-| New and repeated erasures that fall due together, on this release only | A kept photo was destroyed, or a held one stayed | Fixed, but for one marked case. [kept-photos.test.js](../../lab/bugs/kept-photos.test.js), [fields_test.go](../../internal/ops/erasure/fields_test.go) |
+| New and repeated erasures that fall due together, on this release only | A kept photo was destroyed, or a held one stayed | Fixed, but for one marked case. [kept-photos.test.js](../../lab/bugs/kept-photos.test.js), [fields_test.go](../../internal/services/erasure/fields_test.go) |
 | A revert of one child, beside sums of other records | It listed them all and failed, on this release only | Fixed. [formulas_test.go](../../internal/ops/revert/formulas_test.go) |
 | R40 and R41, with the real command, twice | It names each, and exits with 1 | Unchanged |
 | Exports of 200,000 records beside edits, busy records, deletes and moves | None of twelve failed | Unchanged |

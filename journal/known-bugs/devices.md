@@ -7,7 +7,7 @@
 | S26, S27 | A sign-out misses a waiting tab, or removes nothing | Fixed | It reaches waiting tabs, and ends the turn of the device's last user | [Test](../../js/client/test/users.test.ts) |
 | S35 | A moving job shows in neither space | Fixed for the log and [for downloads](#how-they-were-closed) on brief connections. It is a limit while the new space is down | [The old feed waits](../lagging-feeds.md#holding-the-old-feed) | [Fixed and marked](../../lab/bugs/moving-view.test.js), [Go](../../client/moving_view_test.go), [the gateway](../../internal/edge/gateway/brief_moves_test.go) |
 | S37 | A job that moved twice lacks a child | Fixed, [also for a space that is followed later](#how-they-were-closed) | [The edit lingers](../lagging-feeds.md) | [SDK](../../js/client/test/arrivals.test.ts), [its law](../../js/client/test/moving-view.test.ts), [Go](../../client/lagging_feeds_test.go) |
-| S38 | A child showed without its job | It returned, and that cause is fixed. [So is](#how-they-were-closed) that of a child that was given to another job | [An erasure blanks the newest entries first](#the-child-without-its-job) | [Test](../../internal/ops/erasure/clean_test.go), [marked](../../lab/bugs/moving-view.test.js) |
+| S38 | A child showed without its job | It returned, and that cause is fixed. [So is](#how-they-were-closed) that of a child that was given to another job | [An erasure blanks the newest entries first](#the-child-without-its-job) | [Test](../../internal/services/erasure/clean_test.go), [marked](../../lab/bugs/moving-view.test.js) |
 | S39 | A browser over its quota lacks its own edits | Third way | `details.storage` names the spaces | [Test](../../js/client/test/storage/damage.test.ts) |
 | N5 | The 257th space never syncs | Fixed | `follow` and `synced()` fail, and the status names the limit | [SDK](../../lab/bugs/too-many-spaces.test.js), [Go](../../client/follow_test.go) |
 | N7 | `uploaded()` fails for a colleague's photo | Fixed | A file that the write's base names is not the user's upload. The Go client lists no uploads | [Test](../../js/client/test/files.test.ts) |

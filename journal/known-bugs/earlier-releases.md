@@ -10,8 +10,8 @@
 | R50 | An app of 0.2 cannot retry an edit that is too much work | It stays, as a limit of that SDK. The edit is rejected and kept, and an upgraded app retries it | [For today's SDK](../../lab/bugs/edit-that-is-too-much-work.test.js) |
 | R51 | A queued edit of 0.1 landed on a similar item | The server cannot know, so it is a conflict | [Against release 0.1](../../lab/bugs/upgraded-edit-lands-on-a-newer-item.test.js), and [rematch_test.go](../../model/items/rematch_test.go) |
 | R52 | Its new entry goes first, if 0.2 did the upgrade | The information is gone. See below | [For an upgrade by a later release](../../lab/bugs/upgraded-lists-of-moved-jobs.test.js) |
-| R54 | The file of an entry that expired under 0.2 outlives an erasure | The information is gone. See below | [For an expiry by a later release](../../internal/ops/expiry/expiry_test.go) |
-| R55 | An amendment may not repair an array of 0.1 | Release 0.1 kept no ids of items. `migrate amend` lists each such record, and fails | [amended_test.go](../../internal/ops/upgrade/amended_test.go) |
+| R54 | The file of an entry that expired under 0.2 outlives an erasure | The information is gone. See below | [For an expiry by a later release](../../internal/services/expiry/expiry_test.go) |
+| R55 | An amendment may not repair an array of 0.1 | Release 0.1 kept no ids of items. `migrate amend` lists each such record, and fails | [amended_test.go](../../release01/upgrade/amended_test.go) |
 | R56 | A space loses track of a child from 0.1 | The log lacks its create. The edit is rejected and kept | [travels.test.mjs](../../lab/upgrade/travels.test.mjs) |
 
 ## Skipping a release

@@ -43,7 +43,7 @@ The test plays a sum to the end: 15 after the rejection, and 20 after a retry.
 |---|---|
 | A refused amendment also stopped its rollback, and any search delayed it | [The version is withdrawn first](../refusing-amendments.md#a-rollback-does-not-wait) |
 | A save of an array that was read after an amendment, with a cursor of 0.3, was refused although 0.3 applies it rightly | [It is refused only if it may depend on the wrong lens](../revision-in-cursors.md#a-cursor-that-names-no-revision) |
-| A restore did not wait for the repairs of a rollback that amends, and reported success while reads could be wrong | It waits, as for an amendment: [repair_test.go](../../internal/ops/repair/repair_test.go) |
+| A restore did not wait for the repairs of a rollback that amends, and reported success while reads could be wrong | It waits, as for an amendment: [repair_test.go](../../internal/services/repair/repair_test.go) |
 | The repair after an amendment closed an open conflict over a `position` field, if its collection had since been embedded. Writes to a list's order never conflict, and the repair applied that to the time before the list | A history is decided by what was a list in its own time: [repair_test.go](../../model/resolve/repair_test.go) |
 
 **Changed tests.** We read each test that the refusal of moves had changed.

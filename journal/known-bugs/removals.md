@@ -88,7 +88,7 @@ On seed 91002 it had once called a value lost after an amendment had undone a `k
 
 **The shortcut.** The delete of a record keeps it. So does that of an entry, if the list has no field that the deleter lacks, also after a rename. It is lost for the entries of a list with such a field, even an empty one, and for each write of a map of objects that has a lens, even a rename. Only the cells could tell those apart. None of this was timed.
 
-**A rolling upgrade** is not closed. A leader of 0.3 doubts a removal only if the client marks it, and clients of 0.4 mark none. To mark every removal would need three mechanisms in each client, for items, entries and members, and a guess also makes conflicts with a colleague's placements. To hold back the clients' edits until the last node is upgraded would stop all their syncing. So [the guide](../../docs/operations.md#nodes-of-two-releases) says to upgrade the nodes first. No test plays the other order.
+**A rolling upgrade** is not closed. A leader of 0.3 doubts a removal only if the client marks it, and clients of 0.4 mark none. To mark every removal would need three mechanisms in each client, for items, entries and members, and a guess also makes conflicts with a colleague's placements. To hold back the clients' edits until the last node is upgraded would stop all their syncing. So [the guide](../../docs/reference/operations.md#nodes-of-two-releases) says to upgrade the nodes first. No test plays the other order.
 
 ## Lifecycle seeds 5,400 to 6,599
 

@@ -9,7 +9,7 @@ The ways to close a bug are: (1) it is fixed; (2) the product cannot know, so it
 | Old clients date a record too late | 1 | A restored log leaves room for those that return | [births_test.go](../../internal/shard/births/births_test.go), [order-of-births.test.js](../../lab/bugs/order-of-births.test.js) |
 | An erased value stays behind a trigger | 1, and 2 if the trigger refuses deletes too | The row is deleted | [settings_test.go](../../internal/ops/sink/settings_test.go) |
 | A held file outlives a new erasure of an item's field | 1 | The resolver is told which fields of items to remove, so new and repeated erasures take turns, also in a move | [kept-photos.test.js](../../lab/bugs/kept-photos.test.js) |
-| A lent photo is served after its erasure returns | 1 | A doom leaves a receipt | [confirm_test.go](../../internal/ops/erasure/confirm_test.go), [loans_test.go](../../internal/edge/files/loans_test.go) |
+| A lent photo is served after its erasure returns | 1 | A doom leaves a receipt | [confirm_test.go](../../internal/services/erasure/confirm_test.go), [loans_test.go](../../internal/edge/files/loans_test.go) |
 | `cluster abandon` trusts an old copy of the store | 2, and 3 for a copy as new as the disks | The store is confirmed every minute | [abandon_lists_test.go](../../internal/ops/backup/abandon_lists_test.go) |
 | An edit stays `record_missing` after two restores | No bug | The law was wrong | [The law](../../lab/bugs/restores.test.js), with seeds 301694 and 302671 |
 

@@ -28,7 +28,7 @@ finish() {
 trap finish EXIT
 trap 'exit 1' INT TERM
 for i in 0 1 2; do seeds+=${seeds:+,}127.0.0.1:$((port + 100 + i)) urls+=${urls:+,}https://127.0.0.1:$((port + i)); done
-[ -z "$(ss -ltnH "( sport >= :$port and sport < :$((port + 103)) )")" ] || { echo "ports from $port are in use" >&2; exit 1; }
+[ -z "$(ss -ltnH "( sport >= :$port and sport < :$((port + 103)) )" | awk '$4 !~ /^127\./ || $4 ~ /^127\.0\.0\.1:/')" ] || { echo "ports from $port are in use" >&2; exit 1; }
 export SHAPESHIFT_CA=$dir/certs/ca.crt CURL_CA_BUNDLE=$dir/certs/ca.crt
 ulimit -n "$(ulimit -Hn)"
 
@@ -112,7 +112,7 @@ await $((origin + live + over))
 	curl -sf -m 20 -H "Authorization: Bearer $token" -o "$dir/end.0.$kind" "https://127.0.0.1:$port/debug/pprof/$kind" || true
 done
 until (($(grep -c '^waiting for the servers to fold$' "$dir/fleet.log"))) || ! running; do sleep 0.05; done
-sample drained; profile drained 4
+sample drained; profile drained 14
 until grep -q '^checking' "$dir/fleet.log" || ! running; do sleep 0.05; done
 sample folded
 while running; do sleep 0.2; done

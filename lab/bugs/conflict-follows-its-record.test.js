@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): a side of a conflict says what the app would show if that side were kept.
+// Promised (docs/reference/sdk.md): a side of a conflict says what the app would show if that side were kept.
 import assert from "node:assert/strict";
 import { story, World } from "./world.js";
 

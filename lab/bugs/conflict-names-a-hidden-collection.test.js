@@ -1,4 +1,4 @@
-// Promised (docs/http.md): a conflict has the collection and the id of its record.
+// Promised (docs/reference/http.md): a conflict has the collection and the id of its record.
 //
 // Ana and Bo each change two items of an extracted array in one edit. The app wants to show them those records.
 import assert from "node:assert";

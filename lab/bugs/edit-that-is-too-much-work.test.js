@@ -1,4 +1,4 @@
-// Promised (docs/limits.md): a retry sends the ops of such an edit one by one.
+// Promised (docs/reference/limits.md): a retry sends the ops of such an edit one by one.
 import assert from "node:assert/strict";
 import { story, World } from "./world.js";
 

@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): if two forms show equal values and make the same change to a sum, the second is never dropped in silence.
+// Promised (docs/reference/sdk.md): if two forms show equal values and make the same change to a sum, the second is never dropped in silence.
 import assert from "node:assert/strict";
 import { CLIENTS, copyOf, jobsWith, settle } from "./form-users.js";
 import { knownBug, story, World } from "./world.js";

@@ -1,4 +1,4 @@
-// Promised (docs/backups.md): the edits that devices made after a backup come back. An erasure must not take what they gave away.
+// Promised (docs/reference/backups.md): the edits that devices made after a backup come back. An erasure must not take what they gave away.
 import assert from "node:assert/strict";
 import { SPACE, story, World } from "./world.js";
 

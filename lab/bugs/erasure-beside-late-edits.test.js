@@ -1,4 +1,4 @@
-// Promised (docs/erasure.md): an erasure returns once its own files are deleted. It need not wait for those of edits that keep arriving.
+// Promised (docs/reference/erasure.md): an erasure returns once its own files are deleted. It need not wait for those of edits that keep arriving.
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
 import { SPACE, story, World } from "./world.js";

@@ -1,4 +1,4 @@
-// Promised (docs/erasure.md): a field that is removed, and that only retired versions show, can be erased. "Name it as some version had it."
+// Promised (docs/reference/erasure.md): a field that is removed, and that only retired versions show, can be erased. "Name it as some version had it."
 import assert from "node:assert";
 import { story, World } from "./world.js";
 

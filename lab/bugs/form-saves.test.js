@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): a form's save writes all that its user changed, and undoes no colleague's work in silence.
+// Promised (docs/reference/sdk.md): a form's save writes all that its user changed, and undoes no colleague's work in silence.
 import assert from "node:assert";
 import { checkRules } from "../../js/client/dist/rules/index.js";
 import { show, SPACE, story, World } from "./world.js";

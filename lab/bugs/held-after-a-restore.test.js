@@ -43,6 +43,7 @@ async function retryHeld(device, code) {
   const [held, ...others] = device.db.rejected;
   assert.deepEqual([held.code, others], [code, []]);
   assert.match(held.reason, /^it is held until/);
+  if (code === "record_missing") assert.match(held.reason, /retry the edit$/);
   await held.retry();
   await device.sync();
   assert.deepEqual(device.db.rejected, []);

@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): a restored form repeats nothing of its save. That holds for a held save whose note is blank too.
+// Promised (docs/reference/sdk.md): a restored form repeats nothing of its save. That holds for a held save whose note is blank too.
 import assert from "node:assert/strict";
 import { CLIENTS, copyOf, jobsWith } from "./form-users.js";
 import { SPACE, story, World } from "./world.js";

@@ -1,4 +1,4 @@
-// Promised (docs/http.md): `hidden` is what the reader's version would have seen of an op on a deleted record. It has nothing else, and nothing erased.
+// Promised (docs/reference/http.md): `hidden` is what the reader's version would have seen of an op on a deleted record. It has nothing else, and nothing erased.
 import assert from "node:assert/strict";
 import { show, SPACE, story, World } from "./world.js";
 

@@ -1,4 +1,4 @@
-// Promised (docs/backups.md): a device keeps its latest 4 MiB of applied edits. If a restore loses older ones, it and the space say so.
+// Promised (docs/reference/backups.md): a device keeps its latest 4 MiB of applied edits. If a restore loses older ones, it and the space say so.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { story, World } from "./world.js";

@@ -1,4 +1,4 @@
-// Promised (docs/erasure.md): a file goes with the last record that names it, and a restore repeats the erasures that its backup lacks.
+// Promised (docs/reference/erasure.md): a file goes with the last record that names it, and a restore repeats the erasures that its backup lacks.
 //
 // Two jobs share a photo, and one is erased. The list of erasures then says that the photo was kept, and each repeat of the list holds it.
 import assert from "node:assert/strict";

@@ -1,4 +1,4 @@
-// Promised (docs/http.md): an edit to an item that has moved to another record changes it there.
+// Promised (docs/reference/http.md): an edit to an item that has moved to another record changes it there.
 //
 // The office has read a photo in the first job. Both jobs then go to another space, where the photo is given to the second.
 import assert from "node:assert";

@@ -1,4 +1,4 @@
-// Promised (docs/erasure.md): a record's children go with it, and so does their history.
+// Promised (docs/reference/erasure.md): a record's children go with it, and so does their history.
 //
 // A photo of an extracted array is given to a second job. The first job's history still has its values, as a part of that job's array.
 // So an erasure of the second is refused, and with `reserve` says what it has left.

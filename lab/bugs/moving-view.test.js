@@ -25,6 +25,29 @@ knownBug("a job stays on show while its new space cannot be read", /neither spac
   assert.ok(shown().some(Boolean), "it shows in neither space");
 });
 
+knownBug(
+  "a child that a form adds after its job has left shows with the job",
+  /apart/,
+  async () => {
+    const w = await World.start([JOBS, "{extract: jobs.notes, into: notes, parent: job}"]);
+    await w.post(1, { op: "create", collection: "jobs", id: "j", set: { title: "Old" } });
+    const ana = await w.device(2, [SPACE, TO]);
+    const form = ana.db.space(SPACE).jobs.get("j");
+    await w.http("records/jobs/j/move?version=1", { to: TO });
+    await ana.sync();
+    await ana.off().db.transact(SPACE, ({ jobs, notes }) => {
+      jobs.update(form, { title: "New" });
+      notes.create({ job: "j", text: "Dry" });
+    });
+    const counts = () => [SPACE, TO].map((space) => ana.db.space(space).notes.count());
+    const whilePending = counts();
+    assert.equal(ana.db.space(TO).jobs.get("j").title, "New");
+    await ana.sync();
+    assert.deepEqual(counts(), [0, 1]);
+    assert.deepEqual(whilePending, [0, 1], "the note shows apart from its job");
+  },
+);
+
 story("a device is not synced while it lacks a job that it cannot read yet", async () => {
   const { w, ana, shown } = await moved([SPACE, TO], "--read", TO);
   await ana.catchUp();

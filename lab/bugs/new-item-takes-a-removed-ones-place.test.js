@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): the SDK knows the objects of a draft, so a change reaches its own item.
+// Promised (docs/reference/sdk.md): the SDK knows the objects of a draft, so a change reaches its own item.
 import assert from "node:assert";
 import { story, World } from "./world.js";
 

@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): a recount replaces a sum, and a typed figure adds its difference from the figure that was on show.
+// Promised (docs/reference/sdk.md): a recount replaces a sum, and a typed figure adds its difference from the figure that was on show.
 import assert from "node:assert/strict";
 import { story, World } from "./world.js";
 

@@ -1,4 +1,4 @@
-// Promised (docs/erasure.md): a late edit brings nothing back, and neither does its photo.
+// Promised (docs/reference/erasure.md): a late edit brings nothing back, and neither does its photo.
 import assert from "node:assert/strict";
 import { SPACE, story, World } from "./world.js";
 

@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): a form that is restored after a relaunch writes what its user has changed, and undoes nothing in silence.
+// Promised (docs/reference/sdk.md): a form that is restored after a relaunch writes what its user has changed, and undoes nothing in silence.
 import assert from "node:assert/strict";
 import { story, World } from "./world.js";
 

@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): a second save from one `shown` repeats nothing and undoes nothing in silence, even after a relaunch.
+// Promised (docs/reference/sdk.md): a second save from one `shown` repeats nothing and undoes nothing in silence, even after a relaunch.
 import assert from "node:assert/strict";
 import { CLIENTS, copyOf, jobsWith, settle } from "./form-users.js";
 import { show, SPACE, story, World } from "./world.js";

@@ -1,4 +1,4 @@
-// Promised (docs/sdk.md): an increment adds the same amount whatever figure is on show, and a rejected edit has no effect.
+// Promised (docs/reference/sdk.md): an increment adds the same amount whatever figure is on show, and a rejected edit has no effect.
 import assert from "node:assert";
 import { show, SPACE, story, World } from "./world.js";
 

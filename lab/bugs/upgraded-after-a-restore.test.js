@@ -1,4 +1,4 @@
-// Promised (docs/backups.md): an edit that a restore loses comes back, or its user is told. Release 0.1 always set such edits aside.
+// Promised (docs/reference/backups.md): an edit that a restore loses comes back, or its user is told. Release 0.1 always set such edits aside.
 import assert from "node:assert/strict";
 import { job, NEW, OLD, storyOfUpgrade } from "./releases.js";
 

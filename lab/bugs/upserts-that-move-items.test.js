@@ -1,4 +1,4 @@
-// Promised (docs/office.md): an item that one row drops and another lists moves there, with the fields that the file does not have.
+// Promised (docs/reference/office.md): an item that one row drops and another lists moves there, with the fields that the file does not have.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { join } from "node:path";

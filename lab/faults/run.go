@@ -2,7 +2,7 @@
 // it in one way after another, and hands what the clients saw to package history.
 //
 // The load is real clients with replicas, on several versions at once, and HTTP writers and
-// readers. The catalog changes throughout. Faults stay inside the fault model of docs/testing.md:
+// readers. The catalog changes throughout. Faults stay inside the fault model of lab/testing.md:
 // anything may happen to any number of processes and links, and to the disks of a minority of each shard.
 //
 // A seed fixes the cluster's size, the faults and their order, and each client's dice. It does not

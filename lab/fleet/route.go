@@ -8,9 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/lab/link"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A route is a device's link, out of the fleet's mix. It applies only to connections that are timed, so that
@@ -22,6 +24,8 @@ type route struct {
 	// up and down are the packed bytes of edits and records that the device has needed to get synced. They leave out
 	// handshakes, framing and whatever was sent twice. They are guarded by device.mu.
 	up, down int
+	// wovenEdits counts the edits of all the weaves that it has made, and wovenBytes their packed bytes. They are guarded likewise.
+	wovenEdits, wovenBytes int
 }
 
 func newRoute(f *scenario.Fleet, rng *rand.Rand) *route {
@@ -97,6 +101,35 @@ func (d *device) cutShort() bool {
 		d.score(millis(d.run.now()-d.returnsAt), true)
 	}
 	return d.catchingUp || slices.ContainsFunc(d.lanes, func(l *lane) bool { return l.cursor+liveLag < l.space.ledger.Acked() })
+}
+
+// weighWeaves has the network of a returning device note how well its weaves are packed.
+func (d *device) weighWeaves(network *session.Network) {
+	if d.absence == nil || d.route == nil {
+		return
+	}
+	trace := network.Trace
+	network.Trace = func(isSent bool, f wire.Frame) {
+		if trace != nil {
+			trace(isSent, f)
+		}
+		if push, ok := f.(*wire.Push); ok {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			for _, run := range push.Weave.Runs {
+				d.route.wovenEdits += run.Edits.Count
+				d.route.wovenBytes += run.Edits.PackedSize()
+			}
+		}
+	}
+}
+
+// packedSize returns the bytes of a run's edits. A stretch of a weave has none of its own, and gets its share. The caller holds d.mu.
+func (d *device) packedSize(run *wire.Run) int {
+	if size := run.Edits.PackedSize(); size > 0 || d.route == nil || d.route.wovenEdits == 0 {
+		return size
+	}
+	return run.Edits.Count * d.route.wovenBytes / d.route.wovenEdits
 }
 
 // needed counts bytes toward the device's transfer time. The caller holds d.mu.

@@ -1,5 +1,5 @@
 // Package fleet runs a scenario: many devices in one process, each on its own socket, against a
-// real cluster. docs/fleet.md is the guide.
+// real cluster. lab/fleet.md is the guide.
 //
 // A run loads the records that are missing, connects the devices that stay online, and writes the
 // backlogs of the others. Only then does the clock start. Load is open-loop: each edit and each

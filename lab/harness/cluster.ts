@@ -16,6 +16,10 @@ export interface ClusterOptions {
   firstPort?: number;
   /** What the nodes have in their environment besides. */
   env?: NodeJS.ProcessEnv;
+  /** The check keeps the cluster in `Turmoil`, and its devices' stores on disk. Nodes reach each other through proxies. */
+  isHarsh?: boolean;
+  /** The release that the nodes run until each is upgraded. */
+  previous?: Product;
 }
 
 export class Cluster {
@@ -28,13 +32,14 @@ export class Cluster {
   private key!: KeyObject;
   /** Counts the times that every node was given an empty disk. */
   private generation = 0;
+  private readonly upgraded = new Set<Node>();
 
   private constructor(private readonly options: ClusterOptions) {
     this.crashed = new Promise((_, reject) => (this.reportCrash = reject));
   }
 
   static async start(options: ClusterOptions): Promise<Cluster> {
-    const { product, dir, nodes, firstPort } = options;
+    const { product, dir, nodes, firstPort, isHarsh: proxiesPeers } = options;
     const cluster = new Cluster(options);
     const key = `${dir}/key`;
     await command(product, "token", "keygen", key);
@@ -49,7 +54,8 @@ export class Cluster {
         cluster.reportCrash(new Error(`a node exited with ${status}:\n${lastWords}`));
       };
       const port = firstPort ? firstPort + 2 * i : undefined;
-      cluster.nodes.push(await Node.create({ data: cluster.diskOf(i), log, port, onCrash }));
+      const data = cluster.diskOf(i);
+      cluster.nodes.push(await Node.create({ data, log, port, proxiesPeers, onCrash }));
     }
     await cluster.startAll();
     return cluster;
@@ -61,6 +67,11 @@ export class Cluster {
 
   get proxyUrls(): string[] {
     return this.nodes.map((node) => node.proxy.url);
+  }
+
+  /** The nodes that still run the previous release. */
+  get outdated(): Node[] {
+    return this.options.previous ? this.nodes.filter((node) => !this.upgraded.has(node)) : [];
   }
 
   /** Signs a token that may write to these spaces, as an identity provider would. */
@@ -81,10 +92,10 @@ export class Cluster {
 
   /** Starts a node on the disk that it had, and waits until it is ready. */
   async startNode(node: Node): Promise<void> {
-    const { product, dir, env } = this.options;
+    const { product, previous, dir, env } = this.options;
     const seeds = this.nodes.length > 1 ? this.nodes : undefined;
     node.launch({
-      server: product.server,
+      server: (this.outdated.includes(node) ? previous! : product).server,
       authKey: `${dir}/key.pub`,
       seeds,
       flags: ["--steer=false"],
@@ -94,6 +105,12 @@ export class Cluster {
       return (await node.isReady()) || undefined;
     });
     await Promise.race([ready, this.crashed]);
+  }
+
+  async upgradeNode(node: Node): Promise<void> {
+    await node.stop("SIGTERM");
+    this.upgraded.add(node);
+    await this.startNode(node);
   }
 
   /** Freezes a node while `meanwhile` runs. */

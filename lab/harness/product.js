@@ -31,6 +31,19 @@ export function findProduct(given = {}) {
 }
 
 /**
+ * The build in another checkout.
+ * @param {string} root
+ * @returns {Product}
+ */
+export function productIn(root) {
+  return findProduct({
+    server: `${root}/bin/shapeshift`,
+    sdk: `${root}/js/client/dist`,
+    goDevice: `${root}/bin/lab-godevice`,
+  });
+}
+
+/**
  * Runs a `shapeshift` command, and returns what it printed.
  * @param {Product} product
  * @param {string[]} args

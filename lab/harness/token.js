@@ -1,7 +1,7 @@
 import { sign } from "node:crypto";
 
 /**
- * Signs a token as an identity provider would, from docs/http.md alone.
+ * Signs a token as an identity provider would, from docs/reference/http.md alone.
  * @param {import("node:crypto").KeyLike} key
  * @param {object} claims
  */

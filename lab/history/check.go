@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// A Promise is one of the things that Shapeshift promises. docs/testing.md states each in full.
+// A Promise is one of the things that Shapeshift promises. lab/testing.md states each in full.
 type Promise string
 
 // The promises.

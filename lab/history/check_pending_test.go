@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -23,7 +24,7 @@ func TestAPendingFigureIsJudgedByTheRevisionAtWhichItWasTyped(t *testing.T) {
 	must.Do(t, err)
 	amend, _, err := migration.Amend(catalog, file(fmt.Sprintf(convert, "10.0")))
 	must.Do(t, err)
-	resolve := func(op Op) []lens.Op { return must.Get(must.Get(lens.New(catalog)).Resolve(1, []Op{op})) }
+	resolve := func(op Op) []lens.Op { return must.Get(lower.Resolve(must.Get(lens.New(catalog)), 1, []Op{op})) }
 
 	for _, c := range []struct {
 		typedAt uint64

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -64,7 +65,7 @@ func (s *story) edit(name string, id EditID, version uint32, op Op, position, se
 // rewrite gives an edit another op, both on its device and in the log.
 func (s *story) rewrite(name string, op Op, seen uint64) {
 	e := s.events[name].Edit
-	ops := must.Get(apps.Resolve(e.Version, []Op{op}))
+	ops := must.Get(lower.Resolve(apps, e.Version, []Op{op}))
 	ops[0].Seen = lens.Sight{Cursor: lens.Cursor{Position: seen}}
 	e.Ops, e.Body, s.log[name].ops = []Op{op}, (&wire.Edit{Ops: ops}).Append(nil), ops
 }

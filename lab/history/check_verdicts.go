@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -19,7 +20,7 @@ func (r *replay) checkDecision(p *place, logged []lens.Op) {
 	e, t := p.edit, r.versions.at(max(p.Revision, r.versions.revisionOf(schema.Publish, p.edit.Version)))
 	var named []Op
 	invalid := json.Unmarshal(e.Ops, &named)
-	asked, err := t.Resolve(e.Version, named)
+	asked, err := lower.Resolve(t, e.Version, named)
 	invalid = cmp.Or(invalid, err)
 	if invalid == nil {
 		invalid = t.Validate(e.Version, asked)

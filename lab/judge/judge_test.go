@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/story"
@@ -105,7 +106,7 @@ func (r *trial) record(id string) *lens.Record { return r.Public.Record(r.key(id
 
 // set returns a value of a field of version 2.
 func (r *trial) set(path string, v any) lens.Set {
-	ops := must.Get(r.Translator().Resolve(2, []lens.NamedOp{{Op: "update", Collection: inspections, ID: "any", Set: set{path: v}}}))
+	ops := must.Get(lower.Resolve(r.Translator(), 2, []lens.NamedOp{{Op: "update", Collection: inspections, ID: "any", Set: set{path: v}}}))
 	return ops[0].Writes[0].Set
 }
 

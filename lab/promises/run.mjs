@@ -432,7 +432,7 @@ async function follower(space) {
 }
 let reshaped = 0; // This counts amendments and rollbacks, which change views without any edit.
 async function copier(space) {
-  // It keeps a copy from the stream of changes, as docs/http.md says to, and compares it with the records at the end.
+  // It keeps a copy from the stream of changes, as docs/reference/http.md says to, and compares it with the records at the end.
   const r = rng(`${seed}/copy/${space}`),
     token = w.token("reader"),
     path = `/v1/spaces/${space}/records/jobs`,

@@ -1,5 +1,5 @@
 # Fernhollow's fleet, which the other scenarios extend. On its own it loads the records, connects
-# every device and checks them. docs/fleet.md describes each key.
+# every device and checks them. lab/fleet.md describes each key.
 nodes: 30
 migrations: [../../examples/fernhollow/migrations]
 

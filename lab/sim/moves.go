@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -92,7 +93,7 @@ type tablet struct {
 func (c *client) send(from *tablet, want lens.Code, edits ...[]lens.NamedOp) {
 	var bodies []string
 	for _, named := range edits {
-		ops := sure(translator().Resolve(1, named))
+		ops := sure(lower.Resolve(translator(), 1, named))
 		for i := range ops {
 			ops[i].Seen = lens.Sight{Cursor: lens.Cursor{Epoch: epoch, Position: from.seen}}
 		}

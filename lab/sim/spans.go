@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -76,7 +77,7 @@ func (c *client) newRoamer(author string) *roamer {
 
 // runOf returns a run of one edit, which a launch makes when it has seen its space up to a position.
 func runOf(launch, name string, seq, seen uint64, op lens.NamedOp) routing.Run {
-	ops := sure(translator().Resolve(1, []lens.NamedOp{op}))
+	ops := sure(lower.Resolve(translator(), 1, []lens.NamedOp{op}))
 	ops[0].Seen = lens.Sight{Cursor: lens.Cursor{Epoch: epoch, Position: seen}}
 	return routing.Run{Run: wire.Run{
 		Space: name, Writer: program.Writer("ana", launch, name), Seq: seq, Version: 1,

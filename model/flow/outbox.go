@@ -23,6 +23,7 @@ type Outbox struct {
 	// Subject and Author are the device's. Its runs in kept are not sent back to it.
 	Subject, Author string
 	Epoch           uint64 // of the connection
+	Names           *Names // which it shares with other outboxes, or nil
 	kept            []uint64
 	headers         headers
 }
@@ -203,7 +204,7 @@ func (l *lane) pop() {
 
 // begin starts a transfer after whatever the device holds of it.
 func (o *Outbox) begin(frame string) *Transfer {
-	t := NewTransfer(frame)
+	t := &Transfer{Frame: frame, Name: o.Names.of(frame)}
 	o.holdings = slices.DeleteFunc(o.holdings, func(h wire.Holding) bool {
 		if h.Name == t.Name {
 			t.Sent = int(min(h.Bytes, uint64(len(frame))))

@@ -9,7 +9,7 @@
 // its name, and the next connection continues from there.
 //
 // The server's side of this is an [Outbox], and the device's is an [Inbox]. Uploads are in package session
-// and in the gateway. Nothing here has a clock, a lock or a socket: the caller says what time it is.
+// and in the gateway. Nothing here has a clock or a socket: the caller says what time it is.
 package flow
 
 import (

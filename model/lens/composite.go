@@ -11,15 +11,15 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// A composite is a collection that is computed from other collections when it is read, such as the union of two: see
-// [schema.Source]. So it needs no storage, and no merge rule of its own. This file reads a composite, and lower_rows.go
+// A Composite is a collection that is computed from other collections when it is read, such as the union of two: see
+// [schema.Source]. So it needs no storage, and no merge rule of its own. This file reads a composite, and package lower
 // writes to one.
-type composite struct {
-	name    string
-	kind    schema.SourceKind
-	sources []*shape
+type Composite struct {
+	Name    string
+	Kind    schema.SourceKind
+	Sources []*Shape
 	// referrers are, for an entity, the collections that refer to it, and the fields that do.
-	referrers map[*shape][]*field
+	referrers map[*Shape][]*Field
 }
 
 // A Space is a [Source] that can also list a table.
@@ -38,35 +38,36 @@ type Row struct {
 	Table  *schema.Table
 	Record string
 
-	index   int    // of an item
+	Index   int    // of an item
 	born    uint64 // of the stored record
 	bytes   int    // roughly, in memory
 	deleted bool
 }
 
-func compileComposites(v *schema.Version, shapes map[schema.Slot]*shape) map[string]*composite {
-	all := map[string]*composite{}
+func compileComposites(v *schema.Version, shapes map[schema.Slot]*Shape) map[string]*Composite {
+	all := map[string]*Composite{}
 	for i := range v.Tables {
 		if sh := shapes[v.Tables[i].Identity()]; sh.Source != nil {
 			if all[sh.Collection()] == nil {
-				all[sh.Collection()] = &composite{name: sh.Collection(), kind: sh.Source.Kind, referrers: map[*shape][]*field{}}
+				all[sh.Collection()] = &Composite{Name: sh.Collection(), Kind: sh.Source.Kind, referrers: map[*Shape][]*Field{}}
 			}
 			sh.composite = all[sh.Collection()]
-			sh.composite.sources = append(sh.composite.sources, sh)
+			sh.composite.Sources = append(sh.composite.Sources, sh)
 		}
 	}
 	for i := range v.Tables {
 		sh := shapes[v.Tables[i].Identity()]
 		for _, ref := range sh.Refs {
-			if c := shapes[ref.Table].composite; c != nil && c.kind == schema.Entity && sh.List == nil {
-				c.referrers[sh], sh.implies = append(c.referrers[sh], sh.bySlot[ref.Slot]), append(sh.implies, c)
+			if c := shapes[ref.Table].composite; c != nil && c.Kind == schema.Entity && sh.List == nil {
+				c.referrers[sh], sh.implies = append(c.referrers[sh], sh.BySlot[ref.Slot]), append(sh.implies, c)
 			}
 		}
 	}
 	return all
 }
 
-func (t *Translator) composite(version uint32, name string) *composite {
+// Composite returns the composite that has this name in a version, or nil.
+func (t *Translator) Composite(version uint32, name string) *Composite {
 	if v := t.version(version); v != nil {
 		return v.composites[name]
 	}
@@ -75,24 +76,25 @@ func (t *Translator) composite(version uint32, name string) *composite {
 
 // Row returns one record of a composite. Unless the id says where that is, it reads all of the sources.
 func (t *Translator) Row(version uint32, collection, id string, src Space) (Row, bool) {
-	if c := t.composite(version, collection); c != nil {
-		return t.row(c, id, src)
+	if c := t.Composite(version, collection); c != nil {
+		return t.RowOf(c, id, src)
 	}
 	return Row{}, false
 }
 
-func (t *Translator) row(c *composite, id string, src Space) (Row, bool) {
+// RowOf is [Translator.Row] for a composite that is at hand.
+func (t *Translator) RowOf(c *Composite, id string, src Space) (Row, bool) {
 	record := id
-	if c.kind == schema.Items {
-		record = id[:max(strings.LastIndex(id, derivedMark), 0)]
+	if c.Kind == schema.Items {
+		record = id[:max(strings.LastIndex(id, DerivedMark), 0)]
 	}
-	direct := c.sources
-	if c.kind == schema.Union && slices.ContainsFunc(direct, func(sh *shape) bool { return strings.HasSuffix(id, sh.placeMark()) }) {
+	direct := c.Sources
+	if c.Kind == schema.Union && slices.ContainsFunc(direct, func(sh *Shape) bool { return strings.HasSuffix(id, sh.PlaceMark()) }) {
 		direct = nil // a record may have this very id, and yet an older one be shown under it
 	}
 	for _, sh := range direct {
-		for _, row := range t.rowsOf(sh, subject{record, src.Record(sh.Slot, record), src}) {
-			if row.ID == id && (c.kind != schema.Items || row.derived()) {
+		for _, row := range t.rowsOf(sh, Subject{record, src.Record(sh.Slot, record), src}) {
+			if row.ID == id && (c.Kind != schema.Items || row.derived()) {
 				return row, true
 			}
 		}
@@ -109,16 +111,17 @@ func (r *Row) place() string {
 	return strings.TrimPrefix(r.Table.Name, r.Table.Collection()+".")
 }
 
-// derivedMark starts an id that no app chose. Such an id is unique only within
+// DerivedMark starts an id that no app chose. Such an id is unique only within
 // its record, so the row's id starts with that of the record.
-const derivedMark = "~"
+const DerivedMark = "~"
 
-func isDerived(id string) bool { return strings.LastIndex(id, derivedMark) == 0 }
+// IsDerived reports whether the id of an item was derived, and not chosen.
+func IsDerived(id string) bool { return strings.LastIndex(id, DerivedMark) == 0 }
 
 // IsDerivedIn reports whether the id of an item's row is one that was derived in some record, and not chosen.
 func IsDerivedIn(record, id string) bool {
 	rest, ok := strings.CutPrefix(id, record)
-	return ok && isDerived(rest)
+	return ok && IsDerived(rest)
 }
 
 func (r *Row) derived() bool {
@@ -126,19 +129,19 @@ func (r *Row) derived() bool {
 }
 
 // rowsOf returns the rows that one record of a source gives.
-func (t *Translator) rowsOf(sh *shape, of subject) []Row {
+func (t *Translator) rowsOf(sh *Shape, of Subject) []Row {
 	if !t.visible(sh, of) {
 		return nil
 	}
-	return t.asRows(sh, of)
+	return t.AsRows(sh, of)
 }
 
 // deletedRowsOf returns the rows that a record of a source would give if it, or its parent, were restored.
-func (t *Translator) deletedRowsOf(sh *shape, of subject) []Row {
-	if !t.isDeleted(sh, of) {
+func (t *Translator) deletedRowsOf(sh *Shape, of Subject) []Row {
+	if !t.IsDeleted(sh, of) {
 		return nil
 	}
-	rows := t.asRows(sh, of)
+	rows := t.AsRows(sh, of)
 	for i := range rows {
 		rows[i].deleted = true
 	}
@@ -147,13 +150,14 @@ func (t *Translator) deletedRowsOf(sh *shape, of subject) []Row {
 
 // RowsIn returns the rows that a record of a composite's source holds, whether or not it shows.
 func (t *Translator) RowsIn(version uint32, table schema.Slot, id string, r *Record, src Source) []Row {
-	return t.asRows(t.shape(version, table), subject{id, r, src})
+	return t.AsRows(t.Shape(version, table), Subject{id, r, src})
 }
 
-func (t *Translator) asRows(sh *shape, of subject) []Row {
-	doc, untranslated := t.document(sh, of)
+// AsRows returns the rows that one record of a source stands for.
+func (t *Translator) AsRows(sh *Shape, of Subject) []Row {
+	doc, untranslated := t.DocumentOf(sh, of)
 	if sh.Source.Kind == schema.Items {
-		rows := sh.itemRows(of.id, doc[schema.ItemsField])
+		rows := sh.itemRows(of.ID, doc[schema.ItemsField])
 		for _, u := range untranslated {
 			index, field, inItem := strings.Cut(strings.TrimPrefix(u.Field, schema.ItemsField+"."), ".")
 			if i, _ := strconv.Atoi(index); inItem && i < len(rows) {
@@ -163,22 +167,22 @@ func (t *Translator) asRows(sh *shape, of subject) []Row {
 		return rows
 	}
 	doc["id"] = sh.rowID(of)
-	return []Row{{ID: sh.rowID(of), Document: doc, Untranslated: untranslated, Table: sh.Table, Record: of.id}}
+	return []Row{{ID: sh.rowID(of), Document: doc, Untranslated: untranslated, Table: sh.Table, Record: of.ID}}
 }
 
 // rowID returns the id under which a record of a union shows. The oldest record that has an id keeps
 // it, even while it is deleted, so that an edit which names a row cannot hit a newcomer.
-func (sh *shape) rowID(of subject) string {
-	if of.src != nil && sh.composite.kind == schema.Union && cmp.Or(sh.composite.holder(of.id, of.src), sh) != sh {
-		return of.id + sh.placeMark()
+func (sh *Shape) rowID(of Subject) string {
+	if of.Src != nil && sh.composite.Kind == schema.Union && cmp.Or(sh.composite.Holder(of.ID, of.Src), sh) != sh {
+		return of.ID + sh.PlaceMark()
 	}
-	return of.id
+	return of.ID
 }
 
-// holder returns the source that has the oldest record with an id, or nil.
-func (c *composite) holder(id string, src Source) (oldest *shape) {
+// Holder returns the source that has the oldest record with an id, or nil.
+func (c *Composite) Holder(id string, src Source) (oldest *Shape) {
 	var born uint64
-	for _, sh := range c.sources {
+	for _, sh := range c.Sources {
 		if r := src.Record(sh.Slot, id); r.Exists() && (oldest == nil || r.Born < born) {
 			oldest, born = sh, r.Born
 		}
@@ -186,21 +190,22 @@ func (c *composite) holder(id string, src Source) (oldest *shape) {
 	return oldest
 }
 
-func (sh *shape) placeMark() string { return "@" + (&Row{Table: sh.Table}).place() }
+// PlaceMark ends the id of a union's row from this source, where an older record of another has the plain id.
+func (sh *Shape) PlaceMark() string { return "@" + (&Row{Table: sh.Table}).place() }
 
-func (sh *shape) itemRows(record string, array any) (rows []Row) {
+func (sh *Shape) itemRows(record string, array any) (rows []Row) {
 	shown, _ := array.([]any)
 	for i := range shown {
 		item, _ := shown[i].(items.Item)
 		id := items.RowID(record, text(item["id"]))
 		doc := map[string]any{sh.Source.Parent: record}
-		for name := range sh.fields[0].Def.Type.Of.Fields {
+		for name := range sh.Shown[0].Def.Type.Of.Fields {
 			doc[name] = item[name]
 		}
 		if doc["id"] = id; sh.Source.Position != "" {
 			doc[sh.Source.Position] = float64(i)
 		}
-		rows = append(rows, Row{ID: id, Document: doc, Table: sh.Table, Record: record, index: i})
+		rows = append(rows, Row{ID: id, Document: doc, Table: sh.Table, Record: record, Index: i})
 	}
 	return rows
 }

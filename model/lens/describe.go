@@ -12,7 +12,7 @@ import (
 // Describe returns an op as its writer, at this version, would spell it, without its bases. It leaves out whatever that
 // version cannot name, so it is safe on an op that was rejected as invalid. A settlement is an update that sets nothing.
 func (t *Translator) Describe(version uint32, op *Op) NamedOp {
-	if op.Kind() == Restore && t.shape(version, op.Table) == nil { // a shard has restored an entity to which the edit refers
+	if op.Kind() == Restore && t.Shape(version, op.Table) == nil { // a shard has restored an entity to which the edit refers
 		version = op.Table.Version()
 	}
 	if op.Move != nil {
@@ -21,7 +21,7 @@ func (t *Translator) Describe(version uint32, op *Op) NamedOp {
 	return describe(t.writerOf(version, op), op)
 }
 
-func describe(sh *shape, op *Op) NamedOp {
+func describe(sh *Shape, op *Op) NamedOp {
 	n := NamedOp{Op: op.Kind().String(), ID: op.ID}
 	if op.Transfer != nil {
 		n.To = op.Transfer.To
@@ -31,7 +31,7 @@ func describe(sh *shape, op *Op) NamedOp {
 	}
 	n.Collection = sh.Name
 	for _, w := range op.Writes {
-		f := sh.bySlot[w.Slot]
+		f := sh.BySlot[w.Slot]
 		switch {
 		case f == nil || f.condition != nil || w.Value.Check() != nil:
 		case sh.isListLink(f.ID):
@@ -51,15 +51,15 @@ func describe(sh *shape, op *Op) NamedOp {
 // describeMove spells the move of an item as an update of its row.
 func (t *Translator) describeMove(version uint32, op *Op) NamedOp {
 	for _, sh := range t.shapesOf(version, op.Table) {
-		if m := op.Move; sh.holdsRows() && sh.fields[0].ID == m.Slot && m.Value.Check() == nil {
+		if m := op.Move; sh.holdsRows() && sh.Shown[0].ID == m.Slot && m.Value.Check() == nil {
 			id := items.RowID(op.ID, cmp.Or(items.ShownIDs([]any{m.Value.Decode()})[0], m.Item))
 			return NamedOp{Op: Update.String(), Collection: sh.Collection(), ID: id, Set: map[string]any{sh.Source.Parent: m.To.ID}}
 		}
 	}
-	return describe(t.shape(version, op.Table), op)
+	return describe(t.Shape(version, op.Table), op)
 }
 
-func (sh *shape) holdsRows() bool { return sh.Source != nil && sh.Source.Kind == schema.Items }
+func (sh *Shape) holdsRows() bool { return sh.Source != nil && sh.Source.Kind == schema.Items }
 
 // Bases returns the values that the author of an op saw, shaped like the op's Set. It returns nil if the op has none.
 func (t *Translator) Bases(version uint32, op *Op) map[string]any {
@@ -74,8 +74,8 @@ func (t *Translator) Bases(version uint32, op *Op) map[string]any {
 
 // writerOf returns the table through which an op was most likely written, or nil. Where several show
 // the same records, that is the one which shows, or fills in, the most of what the op sets.
-func (t *Translator) writerOf(version uint32, op *Op) *shape {
-	best, most := t.shape(version, op.Table), 0
+func (t *Translator) writerOf(version uint32, op *Op) *Shape {
+	best, most := t.Shape(version, op.Table), 0
 	for _, sh := range t.shapesOf(version, op.Table) {
 		count := 0
 		for _, w := range op.Writes {
@@ -127,8 +127,8 @@ type ConflictSide struct {
 // TranslateConflict returns a conflict of a record as version to sees it. now is the record as it is, and src its space;
 // either may be nil. It returns false if the version has no such table.
 func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uint32, src Source) (NamedConflict, bool) {
-	of, sets := subject{key.ID, now.Clone(), src}, slices.Concat(c.Lost.Sets, c.Won.Sets)
-	touches := func(f *field) bool {
+	of, sets := Subject{key.ID, now.Clone(), src}, slices.Concat(c.Lost.Sets, c.Won.Sets)
+	touches := func(f *Field) bool {
 		return slices.ContainsFunc(sets, func(set Set) bool { return t.Moves(set.Slot, f.ID) })
 	}
 	sh := t.showing(to, key.Table, touches, of)
@@ -138,7 +138,7 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 	named := NamedConflict{Kind: "overwrite", Collection: sh.Name, ID: key.ID, Fields: []string{}, Rejected: c.Kind == Stray || c.Unapplied}
 	fields := sh.filter(touches)
 	for _, f := range fields {
-		named.Fields = append(named.Fields, f.path)
+		named.Fields = append(named.Fields, f.Path)
 	}
 	named.Lost, named.Won = t.nameSide(sh, of, fields, c, &c.Lost), t.nameSide(sh, of, fields, c, &c.Won)
 	if c.Kind == Hidden && (c.Item == "" || sh.holdsRows()) {
@@ -150,15 +150,15 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 		t.read(sh, of, fields, named.Current)
 	}
 	if sh.composite != nil {
-		named = t.composeConflict(sh, t.showing(to, key.Table, func(*field) bool { return false }, of), of, c, named)
+		named = t.composeConflict(sh, t.showing(to, key.Table, func(*Field) bool { return false }, of), of, c, named)
 	}
-	if same(named.Current, named.Won.Set) {
+	if Same(named.Current, named.Won.Set) {
 		named.Current = nil
 	}
 	return named, true
 }
 
-func (t *Translator) nameSide(sh *shape, of subject, fields []*field, c *Conflict, side *Side) ConflictSide {
+func (t *Translator) nameSide(sh *Shape, of Subject, fields []*Field, c *Conflict, side *Side) ConflictSide {
 	named := ConflictSide{NamedWrite: t.NameWrite(&side.Stamp, Set{}), Set: map[string]any{}, Omitted: side.Omitted}
 	sets := slices.DeleteFunc(slices.Clone(side.Sets), func(set Set) bool { return set.Slot == DeletedSlot })
 	if i := slices.IndexFunc(sets, func(set Set) bool { return !t.IsStructure(set.Slot) }); i >= 0 || len(sets) > 0 {
@@ -167,28 +167,28 @@ func (t *Translator) nameSide(sh *shape, of subject, fields []*field, c *Conflic
 	if named.Omitted {
 		named.Value = nil
 	} else if len(sets) > 0 || c.Kind != Hidden || c.Item != "" {
-		t.read(sh, subject{of.id, &Record{Born: of.Born, Cells: t.withSide(of.Cells, c, side, side.Stamp)}, of.src}, fields, named.Set)
+		t.read(sh, Subject{of.ID, &Record{Born: of.Born, Cells: t.withSide(of.Cells, c, side, side.Stamp)}, of.Src}, fields, named.Set)
 	}
 	return named
 }
 
 // asWritten returns a set of one side in a slot of its writer's version. A conflict keeps only the part that clashed,
 // and that version may have just the whole.
-func (t *Translator) asWritten(of subject, c *Conflict, side *Side, set Set) Set {
+func (t *Translator) asWritten(of Subject, c *Conflict, side *Side, set Set) Set {
 	s := t.Slot(set.Slot)
 	if s == nil || c.Item != "" || t.pathIn(side.Version, s) != "" {
 		return set
 	}
 	for _, sh := range t.shapesOf(side.Version, s.Def.Table) {
-		if i := slices.IndexFunc(sh.fields, func(f *field) bool { return t.Moves(set.Slot, f.ID) }); i >= 0 {
-			whole := sh.fields[i]
-			return Set{whole.ID, encoded(t.FoldField(whole.Slot, t.withSide(of.Cells, c, side, side.Stamp))[whole.Index].Value)}
+		if i := slices.IndexFunc(sh.Shown, func(f *Field) bool { return t.Moves(set.Slot, f.ID) }); i >= 0 {
+			whole := sh.Shown[i]
+			return Set{whole.ID, Encoded(t.FoldField(whole.Slot, t.withSide(of.Cells, c, side, side.Stamp))[whole.Index].Value)}
 		}
 	}
 	return set
 }
 
-func (t *Translator) describeWork(key Key, of subject, c *Conflict) NamedOp {
+func (t *Translator) describeWork(key Key, of Subject, c *Conflict) NamedOp {
 	work := Op{Address: Address{Key: cmp.Or(c.Below, key)}}
 	for _, set := range c.Lost.Sets {
 		if set.Slot != DeletedSlot && !c.Lost.Omitted {
@@ -198,13 +198,13 @@ func (t *Translator) describeWork(key Key, of subject, c *Conflict) NamedOp {
 	named := t.Describe(c.Lost.Version, &work)
 	if sh := t.writerOf(c.Lost.Version, &work); sh != nil && c.Item == "" && !c.Lost.Omitted {
 		// A lens may have cut a write into slots that its writer's version lacks.
-		cut := sh.filter(func(f *field) bool {
-			return work.Find(f.ID) == nil && slices.ContainsFunc(work.Writes, func(w Write) bool { return sh.bySlot[w.Slot] == nil && t.Moves(w.Slot, f.ID) })
+		cut := sh.filter(func(f *Field) bool {
+			return work.Find(f.ID) == nil && slices.ContainsFunc(work.Writes, func(w Write) bool { return sh.BySlot[w.Slot] == nil && t.Moves(w.Slot, f.ID) })
 		})
 		if len(cut) > 0 {
 			whole := t.nameSide(sh, of, cut, c, &c.Lost).Set
 			for _, f := range cut {
-				v, _ := lookUp(whole, f.path)
+				v, _ := LookUp(whole, f.Path)
 				if named.Set == nil {
 					named.Set = map[string]any{}
 				}
@@ -217,14 +217,14 @@ func (t *Translator) describeWork(key Key, of subject, c *Conflict) NamedOp {
 
 // showing returns the table in which a version best shows a record that had some writes: one
 // that sees them and whose conditions the record meets, as far as there is one.
-func (t *Translator) showing(version uint32, table schema.Slot, touches func(*field) bool, of subject) *shape {
-	best, most := t.shape(version, table), 0
+func (t *Translator) showing(version uint32, table schema.Slot, touches func(*Field) bool, of Subject) *Shape {
+	best, most := t.Shape(version, table), 0
 	for _, sh := range t.shapesOf(version, table) {
 		score := 0
-		if slices.ContainsFunc(sh.fields, touches) {
+		if slices.ContainsFunc(sh.Shown, touches) {
 			score += 2
 		}
-		if sh.Part == nil && t.meets(sh, of) {
+		if sh.Part == nil && t.Meets(sh, of) {
 			score++
 		}
 		if score > most {
@@ -236,8 +236,8 @@ func (t *Translator) showing(version uint32, table schema.Slot, touches func(*fi
 
 // composeConflict turns what a source sees of a conflict into what its composite does. One over a whole array names the
 // record that holds it, with the collection of its rows as the field, since no one row could say what was lost.
-func (t *Translator) composeConflict(sh, holder *shape, of subject, c *Conflict, named NamedConflict) NamedConflict {
-	if named.Record = of.id; !sh.holdsRows() {
+func (t *Translator) composeConflict(sh, holder *Shape, of Subject, c *Conflict, named NamedConflict) NamedConflict {
+	if named.Record = of.ID; !sh.holdsRows() {
 		named.Collection, named.ID = sh.Collection(), sh.rowID(of)
 		return named
 	} else if c.Item == "" {
@@ -255,15 +255,15 @@ func (t *Translator) composeConflict(sh, holder *shape, of subject, c *Conflict,
 		}
 		return named
 	}
-	f, id := sh.fields[0], c.Item
+	f, id := sh.Shown[0], c.Item
 	for _, side := range []*Side{&c.Won, &c.Lost} { // the record may not have the item
 		if array := t.FoldField(f.Slot, t.withSide(of.Cells, c, side, side.Stamp))[f.Index].Value; items.Index(array, c.Item) >= 0 {
 			id = items.ShownIDs(array)[items.Index(array, c.Item)]
 		}
 	}
-	named.Collection, named.ID, named.Fields = sh.Collection(), items.RowID(of.id, id), []string{}
+	named.Collection, named.ID, named.Fields = sh.Collection(), items.RowID(of.ID, id), []string{}
 	takeRow := func(set map[string]any) (doc map[string]any) {
-		for _, row := range sh.itemRows(of.id, set[schema.ItemsField]) {
+		for _, row := range sh.itemRows(of.ID, set[schema.ItemsField]) {
 			if row.ID == named.ID {
 				doc = row.Document
 			}
@@ -272,13 +272,13 @@ func (t *Translator) composeConflict(sh, holder *shape, of subject, c *Conflict,
 		return doc
 	}
 	lost, won, current := takeRow(named.Lost.Set), takeRow(named.Won.Set), takeRow(named.Current)
-	if src, ok := of.src.(Space); ok && !isDerived(id) { // another record's item may have the same id
-		if row, isMarked := t.row(sh.composite, named.ID+"@"+of.id, src); isMarked && row.Record == of.id {
+	if src, ok := of.Src.(Space); ok && !IsDerived(id) { // another record's item may have the same id
+		if row, isMarked := t.RowOf(sh.composite, named.ID+"@"+of.ID, src); isMarked && row.Record == of.ID {
 			named.ID = row.ID
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(lost)) {
-		if name == "id" || same(lost[name], won[name]) || won == nil && (name == sh.Source.Parent || name == sh.Source.Position) {
+		if name == "id" || Same(lost[name], won[name]) || won == nil && (name == sh.Source.Parent || name == sh.Source.Position) {
 			continue
 		}
 		if named.Fields, named.Lost.Set[name] = append(named.Fields, name), lost[name]; won != nil {

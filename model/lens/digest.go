@@ -57,7 +57,7 @@ func (d *differences) add(place []byte, lost, won any) {
 	if mine != nil && theirs != nil {
 		d.addFields(place, mine, theirs)
 		return
-	} else if same(lost, won) {
+	} else if Same(lost, won) {
 		return
 	}
 	list, _ := lost.([]any)

@@ -10,25 +10,25 @@ import (
 
 // implied returns the entities to which a record refers by these fields, if nobody has written them, or if they were deleted
 // before it came to refer to them. An old app cannot know that a customer was deleted, and its new order must have one.
-func (t *Translator) implied(c *composite, sh *shape, fields []*field, of subject) (rows []Row) {
+func (t *Translator) implied(c *Composite, sh *Shape, fields []*Field, of Subject) (rows []Row) {
 	if !t.visible(sh, of) {
 		return nil
 	}
-	doc, _ := t.view(sh, of)
+	doc, _ := t.ViewOf(sh, of)
 	for _, f := range fields {
-		id, _ := lookUp(doc, f.path)
+		id, _ := LookUp(doc, f.Path)
 		if text(id) == "" {
 			continue
 		}
-		entity := of.src.Record(c.sources[0].Slot, text(id))
-		if entity.isUnwritten() {
+		entity := of.Src.Record(c.Sources[0].Slot, text(id))
+		if entity.IsUnwritten() {
 			entity = &Record{Born: 1, Cells: cmp.Or(entity, &Record{}).Cells} // a device may have pending writes to it
 		} else if entity.Deleted() && t.lastSet(of.Record, f) > entity.Last(DeletedSlot).Position {
 			entity = entity.undeleted()
 		} else {
 			continue
 		}
-		rows = append(rows, t.rowsOf(c.sources[0], subject{text(id), entity, of.src})...)
+		rows = append(rows, t.rowsOf(c.Sources[0], Subject{text(id), entity, of.Src})...)
 	}
 	return rows
 }
@@ -40,11 +40,11 @@ func (r *Record) undeleted() *Record {
 	return live
 }
 
-// isUnwritten reports whether a record is missing, and has no pending delete either, as it may on a device after a restore.
-func (r *Record) isUnwritten() bool { return r == nil || r.Born == 0 && !r.Deleted() }
+// IsUnwritten reports whether a record is missing, and has no pending delete either, as it may on a device after a restore.
+func (r *Record) IsUnwritten() bool { return r == nil || r.Born == 0 && !r.Deleted() }
 
 // lastSet returns the position at which a field of a record was last set, or at which the record came into its space if that is later.
-func (t *Translator) lastSet(r *Record, f *field) uint64 {
+func (t *Translator) lastSet(r *Record, f *Field) uint64 {
 	position := max(r.CreatedAt(), r.Arrived)
 	for i := range r.Cells {
 		if t.cellSets(&r.Cells[i], f.Slot) {
@@ -56,15 +56,15 @@ func (t *Translator) lastSet(r *Record, f *field) uint64 {
 
 // referrersInUse ranges over the collections that refer to an entity, with the fields that do. Those of the asker's version come first,
 // and then those of each other that is neither withdrawn nor retired, since the entity would go on showing there.
-func (t *Translator) referrersInUse(version uint32, collection string) iter.Seq2[*shape, []*field] {
-	own := t.composite(version, collection)
-	all := []*composite{own}
+func (t *Translator) referrersInUse(version uint32, collection string) iter.Seq2[*Shape, []*Field] {
+	own := t.Composite(version, collection)
+	all := []*Composite{own}
 	for _, v := range t.catalog.Versions() {
-		if sh := t.shape(v.Number, own.sources[0].Slot); sh != nil && sh.composite != nil && !t.catalog.Withdrawn(v.Number) && !t.catalog.Retired(v.Number) {
+		if sh := t.Shape(v.Number, own.Sources[0].Slot); sh != nil && sh.composite != nil && !t.catalog.Withdrawn(v.Number) && !t.catalog.Retired(v.Number) {
 			all = append(all, sh.composite)
 		}
 	}
-	return func(yield func(*shape, []*field) bool) {
+	return func(yield func(*Shape, []*Field) bool) {
 		for _, c := range all {
 			for sh, fields := range c.referrers {
 				if !yield(sh, fields) {
@@ -80,15 +80,15 @@ func (t *Translator) referrersInUse(version uint32, collection string) iter.Seq2
 func (t *Translator) Referrer(version uint32, collection, id string, src Space) (_ Name, found bool) {
 	searched := map[schema.Slot]bool{}
 	for sh, fields := range t.referrersInUse(version, collection) {
-		if !slices.ContainsFunc(fields, func(f *field) bool { return !searched[f.ID] }) {
+		if !slices.ContainsFunc(fields, func(f *Field) bool { return !searched[f.ID] }) {
 			continue
 		}
 		for referrer, r := range sweep(src, sh.Slot) {
-			of := subject{referrer, r, src}
-			doc, _ := t.view(sh, of)
-			if slices.ContainsFunc(fields, func(f *field) bool { v, _ := lookUp(doc, f.path); return text(v) == id }) {
-				at := slices.IndexFunc(sh.siblings, func(side *shape) bool { return side.Part == nil && t.meets(side, of) })
-				return Name{sh.siblings[max(at, 0)].Collection(), referrer}, true
+			of := Subject{referrer, r, src}
+			doc, _ := t.ViewOf(sh, of)
+			if slices.ContainsFunc(fields, func(f *Field) bool { v, _ := LookUp(doc, f.Path); return text(v) == id }) {
+				at := slices.IndexFunc(sh.Siblings, func(side *Shape) bool { return side.Part == nil && t.Meets(side, of) })
+				return Name{sh.Siblings[max(at, 0)].Collection(), referrer}, true
 			}
 		}
 		for _, f := range fields {
@@ -100,11 +100,11 @@ func (t *Translator) Referrer(version uint32, collection, id string, src Space) 
 
 // LeftBehind returns a collection whose records may refer to an entity, and would not move with it, or else "".
 func (t *Translator) LeftBehind(version uint32, collection string) string {
-	c := t.composite(version, collection)
+	c := t.Composite(version, collection)
 	for sh := range t.referrersInUse(version, collection) {
 		for _, ref := range sh.Refs {
 			goesAlong := ref.Cascade || c.referrers[sh] == nil && slices.Contains(t.BoundAbove(sh.Slot), schema.Link{Table: ref.Table, Slot: ref.Slot})
-			if ref.Table == c.sources[0].Slot && !goesAlong {
+			if ref.Table == c.Sources[0].Slot && !goesAlong {
 				return sh.Collection()
 			}
 		}

@@ -19,10 +19,10 @@ func (s *Slot) fills() bool {
 	switch {
 	case s.Def.Required && s.Def.Default == nil:
 		return false // the create is invalid
-	case s.fallback != s.initial:
-		return s.fallback != value.Null || s.altered
+	case s.Fallback != s.initial:
+		return s.Fallback != value.Null || s.altered
 	}
-	if s.fallback == value.Null {
+	if s.Fallback == value.Null {
 		return s.nullShows()
 	}
 	return s.amendable && !s.IsStarted()
@@ -35,18 +35,18 @@ func (t *Translator) IsChosen(c *Cell) bool {
 		return true
 	}
 	s := t.Slot(c.Slot)
-	return s != nil && s.condition == nil && c.Value != s.fallback && c.Value != value.Null
+	return s != nil && s.condition == nil && c.Value != s.Fallback && c.Value != value.Null
 }
 
 // findIdle notes whether s starts with its default, and is one part of an older field that starts empty.
 func (s *Slot) findIdle() {
-	s.idle = s.fallback != value.Null && s.initial == s.fallback && slices.ContainsFunc(s.graph.slots, func(older *Slot) bool {
+	s.idle = s.Fallback != value.Null && s.initial == s.Fallback && slices.ContainsFunc(s.graph.slots, func(older *Slot) bool {
 		return older.ID.Version() < s.ID.Version() && s.Sets(older) && older.origin != s.origin && older.initial == value.Null
 	})
 }
 
 // isIdle reports whether the fold passes over a cell of s.
-func (s *Slot) isIdle(c *Cell) bool { return s.idle && c.Fill && c.Value == s.fallback }
+func (s *Slot) isIdle(c *Cell) bool { return s.idle && c.Fill && c.Value == s.Fallback }
 
 // nullShows reports whether writing null to s changes any slot of a record with no cells.
 func (s *Slot) nullShows() bool {
@@ -58,25 +58,25 @@ func (s *Slot) nullShows() bool {
 		values[other.Index].Value = other.Initial()
 	}
 	values.Put(s, nil)
-	return slices.ContainsFunc(s.field, func(other *Slot) bool { return encoded(values[other.Index].Value) != other.initial })
+	return slices.ContainsFunc(s.field, func(other *Slot) bool { return Encoded(values[other.Index].Value) != other.initial })
 }
 
 // FillRequired gives a zero to each field that a create must set and does not.
 func (t *Translator) FillRequired(version uint32, n *NamedOp) {
-	sh := t.shapeNamed(version, n.Collection)
+	sh := t.ShapeNamed(version, n.Collection)
 	if sh == nil || n.Op != Create.String() {
 		return
 	}
-	for _, f := range sh.fields {
-		_, given := lookUp(n.Set, f.path)
+	for _, f := range sh.Shown {
+		_, given := LookUp(n.Set, f.Path)
 		if !given && find(sh.fills, f.ID) == nil && f.Def.Required && f.Def.Default == nil {
-			n.Set = with(n.Set, f.path, f.Def.Type.Zero())
+			n.Set = With(n.Set, f.Path, f.Def.Type.Zero())
 		}
 	}
 }
 
-// fill adds to a create what it has to write for the fields that it leaves out.
-func (sh *shape) fill(op *Op) {
+// Fill adds to a create what it has to write for the fields that it leaves out.
+func (sh *Shape) Fill(op *Op) {
 	given := op.Writes
 	for _, w := range sh.fills {
 		if op.Find(w.Slot) == nil && !sh.unpins(w.Slot, given) {

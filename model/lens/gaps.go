@@ -41,7 +41,7 @@ func (s *Slot) ConvertsItems() bool {
 }
 
 // gaps returns the fields, inside the items of f, on which a lens fails. Each offers what the other side holds there.
-func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []Untranslated) {
+func (t *Translator) gaps(f *Field, folded *fold, cells []Cell) (untranslated []Untranslated) {
 	for _, a := range f.approaches {
 		sides := []*Slot{a.From[0], a.To[0]}
 		gaps := a.Items.Gaps(folded.values[sides[0].Index].Value, folded.values[sides[1].Index].Value)
@@ -56,7 +56,7 @@ func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []
 			}
 		}
 		write := t.NameWrite(&last.Stamp, Set{Slot: last.Slot})
-		write.Field = cmp.Or(write.Field, f.path) // no version shows a slot that lies between two steps
+		write.Field = cmp.Or(write.Field, f.Path) // no version shows a slot that lies between two steps
 		for _, gap := range gaps {
 			var written []NamedWrite
 			for i, name := range gap.From {
@@ -65,7 +65,7 @@ func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []
 				written = append(written, w)
 			}
 			for _, path := range a.rest.follow(append(slices.Clip(gap.Path), gap.Field)) {
-				untranslated = append(untranslated, Untranslated{f.path + "." + strings.Join(path, "."), written})
+				untranslated = append(untranslated, Untranslated{f.Path + "." + strings.Join(path, "."), written})
 			}
 		}
 	}
@@ -75,7 +75,7 @@ func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []
 // formBefore returns the slot through which a version's writes reach a hop, or nil.
 func (t *Translator) formBefore(h *Hop, version uint32) *Slot {
 	for _, sh := range t.shapesOf(version, h.From[0].Def.Table) {
-		for _, f := range sh.fields {
+		for _, f := range sh.Shown {
 			if slices.Contains(f.route, h) {
 				return f.Slot
 			}

@@ -65,7 +65,7 @@ type Slot struct {
 	retiredAt uint64
 
 	// Both values are kept encoded, so that no two views share memory.
-	fallback value.Raw // the default, or null
+	Fallback value.Raw // the default, or null
 	initial  value.Raw // before any cell
 
 	route []*Hop  // empty for most slots
@@ -142,7 +142,7 @@ func (g *graph) addSlot(c *schema.Catalog, id schema.Slot, def *schema.SlotDef) 
 	g.slots, s.origin, s.field = append(g.slots, s), s, []*Slot{s}
 	s.keys = sync.OnceValue(func() items.Keys { return items.KeysOf(c, id) })
 	var err error
-	s.fallback, err = value.Encode(s.identified(def.Default))
+	s.Fallback, err = value.Encode(s.identified(def.Default))
 	return s, err
 }
 
@@ -182,7 +182,7 @@ func (h *Hop) findReads(expressions []*expr.Node) {
 func (g *graph) compile() {
 	values := make(Values, len(g.slots))
 	for _, s := range g.slots {
-		values[s.Index].Value = s.fallback.Decode()
+		values[s.Index].Value = s.Fallback.Decode()
 	}
 	for _, up := range g.lenses {
 		up.Run(values)

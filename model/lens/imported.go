@@ -26,6 +26,6 @@ func (t *Translator) Contents(version uint32, table schema.Slot, id string, r *R
 	if !r.Exists() {
 		return nil
 	}
-	doc, _ := t.document(t.shape(version, table), subject{id, r, src})
+	doc, _ := t.DocumentOf(t.Shape(version, table), Subject{id, r, src})
 	return doc
 }

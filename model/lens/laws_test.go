@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/story"
 	"github.com/shapeshift-sync/shapeshift/model/story/storytest"
@@ -113,7 +114,7 @@ func (w *world) save(version uint32, position uint64, named []lens.NamedOp) {
 	for i := range named {
 		named[i].Base = nil
 	}
-	ops, _, err := w.t.Lower(&lens.Author{Version: version, Space: w.pruned, Seed: position}, named)
+	ops, _, err := lower.Edit(w.t, &lower.Author{Version: version, Space: w.pruned, Seed: position}, named)
 	if err != nil || w.t.Validate(version, ops) != nil {
 		return
 	}
@@ -123,7 +124,7 @@ func (w *world) save(version uint32, position uint64, named []lens.NamedOp) {
 		}
 	}
 	if doc, _ := w.pruned.Get(version, named[0].Collection, named[0].ID); doc != nil && len(named) == 1 && named[0].Op == "update" && ops[len(ops)-1].Move == nil {
-		again, _, _ := w.t.Lower(&lens.Author{Version: version, Space: w.pruned}, named)
+		again, _, _ := lower.Edit(w.t, &lower.Author{Version: version, Space: w.pruned}, named)
 		for _, op := range again {
 			w.expect("to save the same values again writes nothing", show(op.Writes), show([]lens.Write(nil)))
 		}

@@ -17,7 +17,7 @@ const PendingPosition = 1 << 40
 // An array shows item by item. A change to a sum or a set shows as a difference, so the records must not contain the op
 // already. Anything else shows as it was written, beside any changes that it plainly leaves alone.
 func (o Overlay) Lay(op *Op, stamp Stamp) {
-	t, r := o.Top.translator, o.Record(op.Table, op.ID).withOwnCells()
+	t, r := o.Top.translator, o.Record(op.Table, op.ID).withRoomFor(len(op.Writes))
 	writes := op.Writes
 	if op.Create && r.Exists() {
 		writes = t.CreateAgain(r.Cells, writes)
@@ -54,8 +54,8 @@ func (t *Translator) Crosses(version uint32, op *Op, r *Record) (crosses bool) {
 	alone := &Record{Born: r.Born}
 	Install(alone, &Step{Op: op})
 	for _, sh := range t.shapesOf(version, op.Table) {
-		if sh.hides() && sh.List == nil && t.meets(sh, subject{op.ID, alone, nil}) {
-			if crosses = !t.meets(sh, subject{op.ID, r, nil}); !crosses {
+		if sh.hides() && sh.List == nil && t.Meets(sh, Subject{op.ID, alone, nil}) {
+			if crosses = !t.Meets(sh, Subject{op.ID, r, nil}); !crosses {
 				break
 			}
 		}
@@ -73,10 +73,13 @@ func (t *Translator) asAddition(w Write, version uint32) Write {
 	return w
 }
 
-// withOwnCells is [Record.Clone], but shares the conflicts, which may be many.
-func (r *Record) withOwnCells() *Record {
+// WithOwnCells is [Record.Clone], but shares the conflicts, which may be many.
+func (r *Record) WithOwnCells() *Record { return r.withRoomFor(0) }
+
+// withRoomFor leaves room for so many more cells. A device keeps such a copy for each pending edit, and an append would double it.
+func (r *Record) withRoomFor(more int) *Record {
 	clone := *cmp.Or(r, new(Record))
-	clone.Cells = slices.Clone(clone.Cells)
+	clone.Cells = append(slices.Grow([]Cell(nil), len(clone.Cells)+more), clone.Cells...)
 	return &clone
 }
 
@@ -127,22 +130,22 @@ func (t *Translator) NoteStarts(version uint32, op *Op, saw, now Source) {
 	for i := range op.Writes {
 		w, s := &op.Writes[i], t.Slot(op.Writes[i].Slot)
 		if r := now.Record(op.Table, op.ID); r != nil && s != nil && w.Base != "" && t.MergeRule(s, version) == schema.MergeText {
-			if shown := encoded(t.FoldField(s, r.Cells)[s.Index].Value); shown != value.Null && shown != w.Base.Apply(w.Value) {
+			if shown := Encoded(t.FoldField(s, r.Cells)[s.Index].Value); shown != value.Null && shown != w.Base.Apply(w.Value) {
 				w.Start = shown
 			}
 		}
 		if !t.ShowsAsDifference(w, version) {
 			continue
 		}
-		if r := now.Record(op.Table, op.ID); r != nil && isTypedFigure(w) && encoded(t.FoldField(s, r.Cells)[s.Index].Value) == w.Base.Apply(w.Value) {
+		if r := now.Record(op.Table, op.ID); r != nil && isTypedFigure(w) && Encoded(t.FoldField(s, r.Cells)[s.Index].Value) == w.Base.Apply(w.Value) {
 			w.Revision = t.catalog.Revision()
 		}
 		if !s.IsStarted() {
 			continue
 		}
-		if r := now.Record(op.Table, op.ID).withOwnCells(); t.IsWritten(s, r.Cells) || t.IsWritten(s, saw.Record(op.Table, op.ID).withOwnCells().Cells) {
+		if r := now.Record(op.Table, op.ID).WithOwnCells(); t.IsWritten(s, r.Cells) || t.IsWritten(s, saw.Record(op.Table, op.ID).WithOwnCells().Cells) {
 			r.Cells = slices.DeleteFunc(r.Cells, func(c Cell) bool { return t.cellSets(&c, s) })
-			w.Start = encoded(t.Values(op.ID, r, now, []schema.Slot{s.ID})[0])
+			w.Start = Encoded(t.Values(op.ID, r, now, []schema.Slot{s.ID})[0])
 		}
 	}
 }
@@ -155,14 +158,14 @@ func (t *Translator) withRemainder(s *Slot, w *Write, laid value.Raw, cells []Ce
 	}
 	alone := func(set Set) Values { return t.FoldField(s, []Cell{{Set: set}}) }
 	present := t.FoldField(s, cells)
-	kept, base, v := alone(Set{s.ID, encoded(present[s.Index].Value)}), alone(Set{s.ID, w.Base.Apply(w.Value)}), alone(w.Set)
+	kept, base, v := alone(Set{s.ID, Encoded(present[s.Index].Value)}), alone(Set{s.ID, w.Base.Apply(w.Value)}), alone(w.Set)
 	sets := []Set{{s.ID, laid}}
 	for _, form := range s.field {
 		figure := func(of Values) float64 { n, _ := of[form.Index].Value.(float64); return n }
-		finer := Set{form.ID, encoded(figure(present) + figure(v) - figure(base))}
+		finer := Set{form.ID, Encoded(figure(present) + figure(v) - figure(base))}
 		if figure(present) == figure(kept) || finer.Value == "" || !form.Holds(finer.Value.Decode()) {
 			continue
-		} else if encoded(alone(finer)[s.Index].Value) == laid {
+		} else if Encoded(alone(finer)[s.Index].Value) == laid {
 			return finer, nil
 		}
 		sets = append(sets, finer)
@@ -186,7 +189,7 @@ func (t *Translator) laid(s *Slot, w *Write, version uint32, cells []Cell) value
 	switch rule := t.MergeRule(s, version); {
 	case t.ShowsByItem(w):
 		v = items.Lay(s.Def.Type, base, v, present.Value)
-	case same(base, present.Value):
+	case Same(base, present.Value):
 	case rule != schema.MergeSum && !w.Increment:
 		v = withMembers(base, v, present.Value, rule == schema.MergeList)
 	case present.Value != nil || w.Increment || !t.IsWritten(s, cells): // a figure that is typed replaces a sum that has been cleared
@@ -196,7 +199,7 @@ func (t *Translator) laid(s *Slot, w *Write, version uint32, cells []Cell) value
 	if v != nil && !s.Holds(v) {
 		return w.Value
 	}
-	return encoded(v)
+	return Encoded(v)
 }
 
 // withMembers makes in present the additions and removals by which v differs from base.
@@ -204,20 +207,20 @@ func withMembers(base, v, present any, repeats bool) []any {
 	list := func(v any) []any { members, _ := v.([]any); return members }
 	surplus, has, result := map[value.Raw]int{}, map[value.Raw]bool{}, []any{}
 	for _, member := range list(v) {
-		surplus[encoded(member)]++
+		surplus[Encoded(member)]++
 	}
 	for _, member := range list(base) {
-		surplus[encoded(member)]--
+		surplus[Encoded(member)]--
 	}
 	for _, member := range list(present) {
-		if raw := encoded(member); surplus[raw] < 0 {
+		if raw := Encoded(member); surplus[raw] < 0 {
 			surplus[raw]++
 		} else {
 			has[raw], result = true, append(result, member)
 		}
 	}
 	for _, member := range list(v) {
-		if raw := encoded(member); surplus[raw] > 0 && (repeats || !has[raw]) {
+		if raw := Encoded(member); surplus[raw] > 0 && (repeats || !has[raw]) {
 			surplus[raw], result = surplus[raw]-1, append(result, member)
 		}
 	}
@@ -227,7 +230,7 @@ func withMembers(base, v, present any, repeats bool) []any {
 // layMove takes an item out of r and puts it into another record, with the values that other versions hold in it.
 func (o Overlay) layMove(r *Record, op *Op, stamp Stamp) {
 	t, m := o.Top.translator, op.Move
-	s, to := t.Slot(m.Slot), o.Record(m.To.Table, m.To.ID).withOwnCells()
+	s, to := t.Slot(m.Slot), o.Record(m.To.Table, m.To.ID).WithOwnCells()
 	if s == nil {
 		return
 	}
@@ -246,7 +249,7 @@ func (o Overlay) layMove(r *Record, op *Op, stamp Stamp) {
 	target.Put(s, target[s.Index].Value)
 	arrival := target.Cell(s.field...)
 	arrival.Stamp = stamp
-	r.Cells, to.Cells = append(r.Cells, Cell{Stamp: stamp, Set: Set{s.ID, encoded(rest)}}), append(to.Cells, arrival)
+	r.Cells, to.Cells = append(r.Cells, Cell{Stamp: stamp, Set: Set{s.ID, Encoded(rest)}}), append(to.Cells, arrival)
 	o.put(m.To.Key, to)
 }
 
@@ -271,7 +274,7 @@ func (t *Translator) laySettlement(r *Record, settle *Settlement, stamp Stamp) {
 		}
 		present := t.FoldField(s, r.Cells)[s.Index].Value
 		if c.Item == "" {
-			return encoded(present) != set.Value
+			return Encoded(present) != set.Value
 		}
 		has := func(v any) bool { array, _ := v.([]any); return items.Index(array, c.Item) >= 0 }
 		return has(set.Value.Decode()) && !has(present) // the lost side is only a part of an item that has gone
@@ -286,7 +289,7 @@ func (t *Translator) withSide(cells []Cell, c *Conflict, side *Side, stamp Stamp
 	cells = slices.Clip(cells)
 	for _, set := range side.Sets {
 		if s := t.Slot(set.Slot); s != nil && c.Item != "" && s.hasItems {
-			set.Value = encoded(withPart(s.Def.Type, t.FoldField(s, cells)[s.Index].Value, set.Value.Decode()))
+			set.Value = Encoded(withPart(s.Def.Type, t.FoldField(s, cells)[s.Index].Value, set.Value.Decode()))
 		}
 		cells = append(cells, Cell{Stamp: stamp, Set: set})
 	}

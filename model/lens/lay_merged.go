@@ -19,7 +19,7 @@ func (t *Translator) besideOthers(s *Slot, op *Op, w *Write, stamp *Stamp, cells
 	})
 	isText, isMap := t.MergeRule(s, stamp.Version) == schema.MergeText, s.Def.Type.Kind == schema.Map
 	if isText && w.Start != "" && w.Value != value.Null && op.Again == nil { // by the time of a retry, that text is out of date
-		return encoded(withWords(text(w.Base.Apply(w.Value).Decode()), text(w.Value.Decode()), text(w.Start.Decode())))
+		return Encoded(withWords(text(w.Base.Apply(w.Value).Decode()), text(w.Value.Decode()), text(w.Start.Decode())))
 	}
 	// Words that arrive later wait for the verdict. The device could only guess their order, and the next write would rest on that.
 	if w.Base == "" || w.Value == value.Null || isText || cut < 0 && !isMap || s.hasItems {
@@ -28,7 +28,7 @@ func (t *Translator) besideOthers(s *Slot, op *Op, w *Write, stamp *Stamp, cells
 	now := t.FoldField(s, cells)
 	base, v, present := w.Base.Apply(w.Value).Decode(), w.Value.Decode(), now[s.Index].Value
 	switch {
-	case base == nil || present == nil || same(base, present):
+	case base == nil || present == nil || Same(base, present):
 		return w.Value
 	case !isMap:
 		return t.withParts(s, s.route[cut], w, now)
@@ -36,25 +36,25 @@ func (t *Translator) besideOthers(s *Slot, op *Op, w *Write, stamp *Stamp, cells
 	if last := (&Record{Cells: cells}).Last(s.ID); last == nil || last.Op.Writer != stamp.Op.Writer {
 		return w.Value // a colleague's map is replaced
 	}
-	return encoded(withKeys(base, v, present))
+	return Encoded(withKeys(base, v, present))
 }
 
 // withParts returns a whole that has the parts which a write has changed, and the present ones besides.
 func (t *Translator) withParts(s *Slot, cut *Hop, w *Write, now Values) value.Raw {
 	was, cells := t.FoldField(s, []Cell{{Set: Set{s.ID, w.Base.Apply(w.Value)}}}), []Cell{{Set: w.Set}}
-	is, theirs := t.FoldField(s, cells), t.FoldField(s, []Cell{{Set: Set{s.ID, encoded(now[s.Index].Value)}}})
+	is, theirs := t.FoldField(s, cells), t.FoldField(s, []Cell{{Set: Set{s.ID, Encoded(now[s.Index].Value)}}})
 	mayClash := keepsPlaces(cut.Lens.Text, was[s.Index].Value, is[s.Index].Value) && keepsPlaces(cut.Lens.Text, was[s.Index].Value, now[s.Index].Value)
 	for _, part := range cut.To {
-		if old, present := was[part.Index].Value, theirs[part.Index].Value; same(old, present) {
+		if old, present := was[part.Index].Value, theirs[part.Index].Value; Same(old, present) {
 			continue
-		} else if same(old, is[part.Index].Value) {
-			cells = append(cells, Cell{Set: Set{part.ID, encoded(present)}})
+		} else if Same(old, is[part.Index].Value) {
+			cells = append(cells, Cell{Set: Set{part.ID, Encoded(present)}})
 		} else if !mayClash {
 			return w.Value
 		}
 	}
-	if merged := t.FoldField(s, cells)[s.Index]; merged.Value != nil && !same(merged.Value, now[s.Index].Value) {
-		return encoded(merged.Value)
+	if merged := t.FoldField(s, cells)[s.Index]; merged.Value != nil && !Same(merged.Value, now[s.Index].Value) {
+		return Encoded(merged.Value)
 	}
 	return w.Value
 }
@@ -97,7 +97,7 @@ func withKeys(base, v, present any) map[string]any {
 		}
 	}
 	for key, is := range entries(v) {
-		if was, had := entries(base)[key]; !had || !same(was, is) {
+		if was, had := entries(base)[key]; !had || !Same(was, is) {
 			merged[key] = is
 		}
 	}

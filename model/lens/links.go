@@ -49,7 +49,7 @@ func (t *Translator) LinksToFollow(version uint32, table schema.Slot) (links []s
 // IsFirstEntry reports whether a key is one that [firstID] gives. Every writer who fills in an empty list of form "first" creates
 // that entry, and they all mean one record.
 func IsFirstEntry(key Key) bool {
-	mark := strings.LastIndex(key.ID, derivedMark)
+	mark := strings.LastIndex(key.ID, DerivedMark)
 	if mark <= 0 {
 		return false
 	}

@@ -3,6 +3,7 @@ package lens
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -30,17 +31,6 @@ type NamedOp struct {
 	To   string `json:"to,omitempty"`
 	// Exact says that each item in Set which was on show has its hidden id, so any other is new.
 	Exact bool `json:"-"`
-
-	// byBase says that Base may be of another record, so that a cursor cannot say what its author had seen.
-	byBase bool
-	// inCreate says that the op is on an entry of a create's list, and so may hold whole lists itself.
-	inCreate bool
-	// isGuess says that the op's entry may have been taken for another.
-	isGuess bool
-	// needs becomes [Op.Needs].
-	needs OpKey
-	// missed is what the author is known not to have seen.
-	missed []Exception
 }
 
 // A NamedWrite is a cell as its writer's version names it.
@@ -66,6 +56,9 @@ func (k OpKind) String() string {
 	}
 	return opNames[k]
 }
+
+// ParseOpKind undoes [OpKind.String]. It returns 0 for any other word.
+func ParseOpKind(word string) OpKind { return OpKind(max(0, slices.Index(opNames[:], word))) }
 
 // Find returns the op's write to a slot, or nil.
 func (op *Op) Find(slot schema.Slot) *Write { return find(op.Writes, slot) }
@@ -98,13 +91,13 @@ func (op *Op) Links(links []schema.Link) iter.Seq2[schema.Link, string] {
 	}
 }
 
-// lookUp finds a field in an object that may nest, and whose keys may hold dots. Null for an object
+// LookUp finds a field in an object that may nest, and whose keys may hold dots. Null for an object
 // stands for null in each of its fields.
-func lookUp(object map[string]any, path string) (v any, found bool) {
+func LookUp(object map[string]any, path string) (v any, found bool) {
 	for i := 0; i < len(path) && !found; i++ {
 		if outer, ok := object[path[:i]]; ok && path[i] == '.' {
 			inner, _ := outer.(map[string]any)
-			v, found = lookUp(inner, path[i+1:])
+			v, found = LookUp(inner, path[i+1:])
 			found = found || outer == nil
 		}
 	}
@@ -114,8 +107,8 @@ func lookUp(object map[string]any, path string) (v any, found bool) {
 	return v, found
 }
 
-// with sets one entry of an object, which may be nil, and returns the object.
-func with(object map[string]any, key string, v any) map[string]any {
+// With sets one entry of an object, which may be nil, and returns the object.
+func With(object map[string]any, key string, v any) map[string]any {
 	if object == nil {
 		object = map[string]any{}
 	}

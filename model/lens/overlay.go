@@ -64,7 +64,7 @@ func inOrder(records map[string]*Record, after string) iter.Seq2[string, *Record
 
 // Get returns one record of a collection, a composite or a list as a version sees it, or nil if it does not.
 func (t *Translator) Get(version uint32, collection, id string, src Space) (map[string]any, []Untranslated) {
-	if sh := t.shapeNamed(version, collection); sh != nil {
+	if sh := t.ShapeNamed(version, collection); sh != nil {
 		return t.Document(version, sh.Identity(), id, src.Record(sh.Slot, id), src)
 	}
 	row, _ := t.Row(version, collection, id, src)
@@ -74,7 +74,7 @@ func (t *Translator) Get(version uint32, collection, id string, src Space) (map[
 // List returns the records that a version sees in a collection, a composite or a list, in order of id.
 func (t *Translator) List(version uint32, collection string, src Space) []map[string]any {
 	docs := []map[string]any{}
-	if sh := t.shapeNamed(version, collection); sh != nil {
+	if sh := t.ShapeNamed(version, collection); sh != nil {
 		for id, r := range src.Scan(sh.Slot, "") {
 			if doc, _ := t.Document(version, sh.Identity(), id, r, src); doc != nil {
 				docs = append(docs, doc)

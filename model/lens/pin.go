@@ -12,7 +12,7 @@ import (
 // and for as long as the condition finds nothing in other records.
 
 // pin has a create write each of the table's conditions that its fills alone decide.
-func (t *Translator) pin(sh *shape) {
+func (t *Translator) pin(sh *Shape) {
 	var cells []Cell
 	for _, w := range sh.fills {
 		if !slices.ContainsFunc(cells, func(c Cell) bool { return c.Slot == w.Slot }) {
@@ -23,16 +23,16 @@ func (t *Translator) pin(sh *shape) {
 	for _, condition := range sh.Where {
 		s := t.Slot(condition.Slot)
 		s.condition = s.graph.formulas[slices.IndexFunc(s.graph.formulas, func(f *formula) bool { return f.slot == s })]
-		if sh.Part == nil && !s.condition.restsOn((*formula).readsID) && t.values(s.graph.newReading(s), subject{Record: &Record{Cells: cells}})[0] == condition.Is {
-			sh.fills = append(sh.fills, Write{Set: Set{s.ID, encoded(condition.Is)}, Fill: true})
+		if sh.Part == nil && !s.condition.restsOn((*formula).readsID) && t.values(s.graph.newReading(s), Subject{Record: &Record{Cells: cells}})[0] == condition.Is {
+			sh.fills = append(sh.fills, Write{Set: Set{s.ID, Encoded(condition.Is)}, Fill: true})
 		}
 	}
 }
 
 // unpins reports whether a slot is a condition that reads something which a create was given.
-func (sh *shape) unpins(id schema.Slot, given []Write) bool {
-	f := sh.bySlot[id].condition
-	return f != nil && slices.ContainsFunc(given, func(w Write) bool { return f.reads(sh.bySlot[w.Slot].Slot) })
+func (sh *Shape) unpins(id schema.Slot, given []Write) bool {
+	f := sh.BySlot[id].condition
+	return f != nil && slices.ContainsFunc(given, func(w Write) bool { return f.reads(sh.BySlot[w.Slot].Slot) })
 }
 
 // CreateAgain returns the writes that a create makes to a record which exists, and has these cells. It leaves out the fills,
@@ -92,16 +92,16 @@ func (t *Translator) withAmendedConstants(f *formula, cells, own []Cell) []Cell 
 	for i := end - 1; i >= 0 && cells[i].Position == cells[pin].Position; i-- {
 		isFor := func(k schema.Constant) bool { return k.Slot == cells[i].Slot }
 		isAsked := func(other *formula) bool {
-			return slices.ContainsFunc(slices.Concat(other.Then, other.Else), func(k schema.Constant) bool { return isFor(k) && same(k.Value, cells[i].Value.Decode()) })
+			return slices.ContainsFunc(slices.Concat(other.Then, other.Else), func(k schema.Constant) bool { return isFor(k) && Same(k.Value, cells[i].Value.Decode()) })
 		}
 		if at := slices.IndexFunc(constants, isFor); at >= 0 && cells[i].Wide == nil && !slices.ContainsFunc(f.slot.graph.formulas, isAsked) {
 			cells = slices.Clone(cells)
-			cells[i].Value = encoded(constants[at].Value)
+			cells[i].Value = Encoded(constants[at].Value)
 		}
 	}
 	for _, k := range constants { // it may ask for another field altogether
 		if !t.IsWritten(t.Slot(k.Slot), own) {
-			cells = slices.Insert(slices.Clip(cells), end, Cell{Set: Set{k.Slot, encoded(k.Value)}})
+			cells = slices.Insert(slices.Clip(cells), end, Cell{Set: Set{k.Slot, Encoded(k.Value)}})
 			end++
 		}
 	}

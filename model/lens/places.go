@@ -22,7 +22,7 @@ func (t *Translator) Places(version uint32, table schema.Slot, id string) (place
 		case sh.Source.Kind != schema.Items:
 			places = append(places, Place{sh.Collection(), id})
 			if sh.Source.Kind == schema.Union {
-				places = append(places, Place{sh.Collection(), id + sh.placeMark()})
+				places = append(places, Place{sh.Collection(), id + sh.PlaceMark()})
 			}
 		}
 	}
@@ -47,7 +47,7 @@ func (t *Translator) Unsaid(version uint32, step *Step, changes []Change, makes,
 		own := func(c Change) bool { return c.Collection == sh.Collection() }
 		// A record may have items before it meets a condition, or even before it is made. A create does not show them.
 		creates := slices.ContainsFunc(changes, func(c Change) bool { return own(c) && c.Op == Create.String() })
-		doubt = doubt || creates && len(sh.lists) > 0 && (!makes || sh.hasOlderItems(k.ID, src))
+		doubt = doubt || creates && len(sh.Lists) > 0 && (!makes || sh.hasOlderItems(k.ID, src))
 		switch {
 		case sh.Source == nil:
 			if doubt {
@@ -61,9 +61,9 @@ func (t *Translator) Unsaid(version uint32, step *Step, changes []Change, makes,
 			}
 		case doubt || drops || sh.Source.Kind == schema.Entity || sh.sharesID(k.ID, src):
 			places = append(places, Place{sh.Collection(), k.ID})
-			for _, source := range sh.composite.sources {
+			for _, source := range sh.composite.Sources {
 				if sh.Source.Kind == schema.Union { // the oldest record keeps the id, whichever source has it
-					places = append(places, Place{sh.Collection(), k.ID + source.placeMark()})
+					places = append(places, Place{sh.Collection(), k.ID + source.PlaceMark()})
 				}
 			}
 		}
@@ -71,15 +71,15 @@ func (t *Translator) Unsaid(version uint32, step *Step, changes []Change, makes,
 	return places
 }
 
-func (sh *shape) allTies() []tie {
+func (sh *Shape) allTies() []tie {
 	if sh.Part != nil {
-		return slices.Concat(sh.ties, sh.whole.ties)
+		return slices.Concat(sh.ties, sh.Whole.ties)
 	}
 	return sh.ties
 }
 
 // mayBeHidden reports whether a record is hidden with a parent, or whether a step may have shown it by giving it another.
-func (sh *shape) mayBeHidden(step *Step, makes bool, src Source) bool {
+func (sh *Shape) mayBeHidden(step *Step, makes bool, src Source) bool {
 	ties := sh.allTies()
 	if len(ties) == 0 {
 		return false
@@ -91,9 +91,9 @@ func (sh *shape) mayBeHidden(step *Step, makes bool, src Source) bool {
 }
 
 // hasOlderItems reports whether one of a record's lists has an item that was made before it was.
-func (sh *shape) hasOlderItems(id string, src Source) bool {
+func (sh *Shape) hasOlderItems(id string, src Source) bool {
 	now := src.Record(sh.Slot, id)
-	for _, list := range sh.lists {
+	for _, list := range sh.Lists {
 		for _, item := range src.Children(list.Slot, list.Link.Slot, id) {
 			if !now.Exists() || item != nil && item.Birth() < now.Birth() {
 				return true
@@ -104,8 +104,8 @@ func (sh *shape) hasOlderItems(id string, src Source) bool {
 }
 
 // sharesID reports whether another source of a union has a record with an id.
-func (sh *shape) sharesID(id string, src Source) bool {
-	return slices.ContainsFunc(sh.composite.sources, func(other *shape) bool {
+func (sh *Shape) sharesID(id string, src Source) bool {
+	return slices.ContainsFunc(sh.composite.Sources, func(other *Shape) bool {
 		return other != sh && src.Record(other.Slot, id).Exists()
 	})
 }

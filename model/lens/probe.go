@@ -43,12 +43,12 @@ func (c Crossing) Run(in []any) (out []any, failed bool) {
 // Values returns what some slots of r's table hold in r, whether or not any version shows them.
 func (t *Translator) Values(id string, r *Record, src Source, slots []schema.Slot) []any {
 	wanted := t.lookUp(slots)
-	return t.values(wanted[0].graph.newReading(wanted...), subject{id, r, src})
+	return t.values(wanted[0].graph.newReading(wanted...), Subject{id, r, src})
 }
 
 // Inputs returns what the formula of a slot reads in r.
 func (t *Translator) Inputs(id string, r *Record, src Source, slot schema.Slot) []any {
-	f, of := t.formulaOf(slot), subject{id, r, src}
+	f, of := t.formulaOf(slot), Subject{id, r, src}
 	return t.inputs(f, of, t.started(f.own.formulas, of))
 }
 
@@ -74,7 +74,7 @@ func (t *Translator) Reaches(written schema.Slot, version uint32) bool {
 	s := t.Slot(written)
 	for _, sh := range t.shapesOf(version, s.Def.Table) {
 		for _, other := range s.Field() {
-			if f := sh.bySlot[other.ID]; f != nil && !f.hidden && s.Sets(other) {
+			if f := sh.BySlot[other.ID]; f != nil && !f.hidden && s.Sets(other) {
 				return true
 			}
 		}

@@ -16,7 +16,7 @@ func (t *Translator) Reading(slots []schema.Slot) Reading {
 
 // Of returns the values as a view would show them. A formula finds no other record.
 func (r Reading) Of(id string, record *Record) []Value {
-	f := r.t.fold(r.graph, r.wanted, r.t.started(r.formulas, subject{id, record, nil}))
+	f := r.t.fold(r.graph, r.wanted, r.t.started(r.formulas, Subject{id, record, nil}))
 	defer f.release()
 	values := make([]Value, len(r.slots))
 	for i, s := range r.slots {

@@ -42,7 +42,7 @@ func (x *Redactor) raw(slot schema.Slot, depth int, raw value.Raw) value.Raw {
 	if x.Part(slot, depth, nil, v); x.Count == before {
 		return raw
 	}
-	return encoded(v)
+	return Encoded(v)
 }
 
 // redactEach replaces a list with a copy, each of whose elements has been redacted.

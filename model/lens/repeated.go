@@ -10,7 +10,7 @@ func (t *Translator) PlacesAddedTo(version uint32, ops []Op) (places []string) {
 	for _, op := range ops {
 		if op.Create {
 			parent := ""
-			if sh := t.shape(version, op.Table); sh != nil && sh.Link != nil {
+			if sh := t.Shape(version, op.Table); sh != nil && sh.Link != nil {
 				parent = op.Text(sh.Link.Slot)
 			}
 			places = append(places, fmt.Sprintln("below", op.Table, parent))

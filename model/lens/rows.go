@@ -84,7 +84,7 @@ func (t *Translator) rowsAfter(version uint32, collection string, src Space, s *
 }
 
 func (t *Translator) sortedRows(version uint32, collection string, src Space, s *selection) []Row {
-	if c := t.composite(version, collection); c != nil {
+	if c := t.Composite(version, collection); c != nil {
 		return slices.SortedFunc(maps.Values(t.rows(c, src, s)), func(a, b Row) int { return cmp.Compare(a.ID, b.ID) })
 	}
 	return nil
@@ -92,13 +92,13 @@ func (t *Translator) sortedRows(version uint32, collection string, src Space, s 
 
 // rows returns records of a composite by id. If two sources use one id, the row of the older record keeps it, and each of
 // the others adds where it is: "7@relations". If two arrays do, all of their rows add that, since nothing says which had the id first.
-func (t *Translator) rows(c *composite, src Space, s *selection) map[string]Row {
+func (t *Translator) rows(c *Composite, src Space, s *selection) map[string]Row {
 	s.src, s.unique, s.uses = src, map[string]Row{}, map[string]int{}
-	for _, sh := range c.sources {
+	for _, sh := range c.Sources {
 		for id, r := range sweep(src, sh.Slot) {
-			rows := t.rowsOf(sh, subject{id, r, src})
+			rows := t.rowsOf(sh, Subject{id, r, src})
 			if s.deleted && rows == nil {
-				rows = t.deletedRowsOf(sh, subject{id, r, src})
+				rows = t.deletedRowsOf(sh, Subject{id, r, src})
 			}
 			for _, row := range rows {
 				row.born = r.Born
@@ -108,7 +108,7 @@ func (t *Translator) rows(c *composite, src Space, s *selection) map[string]Row 
 	}
 	for sh, fields := range c.referrers {
 		for id, r := range sweep(src, sh.Slot) {
-			for _, row := range t.implied(c, sh, fields, subject{id, r, src}) {
+			for _, row := range t.implied(c, sh, fields, Subject{id, r, src}) {
 				s.add(row, true)
 			}
 		}
@@ -116,7 +116,7 @@ func (t *Translator) rows(c *composite, src Space, s *selection) map[string]Row 
 	rows := s.unique
 	slices.SortStableFunc(s.rest, func(a, b Row) int { return cmp.Compare(a.born, b.born) })
 	for _, row := range s.rest {
-		if row.deleted && c.kind == schema.Entity && rows[row.ID].Table != nil {
+		if row.deleted && c.Kind == schema.Entity && rows[row.ID].Table != nil {
 			continue // a later reference has brought it back
 		}
 		for row.ID = s.leastID(&row); rows[row.ID].Table != nil; {
@@ -233,4 +233,25 @@ func (r *Row) detach() {
 	}
 	r.bytes, r.Record = rowBytes+len(r.ID), strings.Clone(r.Record)
 	r.Document = detach(r.Document).(map[string]any)
+}
+
+// Mentioning returns a space whose tables are swept only for the records that have some text in a cell.
+func Mentioning(src Space, text string) Space { return mentioning{src, text} }
+
+type mentioning struct {
+	Space
+	text string
+}
+
+func (m mentioning) Keeping(bytes int) { keeping(m.Space, bytes) }
+
+func (m mentioning) Sweep(table schema.Slot) iter.Seq2[string, *Record] {
+	mentions := func(c Cell) bool { return c.Wide != nil || strings.Contains(string(c.Value), m.text) }
+	return func(yield func(string, *Record) bool) {
+		for id, r := range sweep(m.Space, table) {
+			if slices.ContainsFunc(r.Cells, mentions) && !yield(id, r) {
+				return
+			}
+		}
+	}
 }

@@ -26,22 +26,22 @@ type Saved struct {
 	record Key
 	// slot is that of the field, or of the array that holds its row. It is nil for a list.
 	slot  *Slot
-	list  *shape
+	list  *Shape
 	isRow bool
 }
 
 // SavedBy returns those of an update of a record on show.
 func (t *Translator) SavedBy(version uint32, n *NamedOp, src Space) (all []Saved) {
-	sh, id := t.shapeNamed(version, n.Collection), n.ID
+	sh, id := t.ShapeNamed(version, n.Collection), n.ID
 	if row, ok := t.Row(version, n.Collection, n.ID, src); ok {
-		sh, id = t.shape(version, row.Table.Identity()), row.Record
+		sh, id = t.Shape(version, row.Table.Identity()), row.Record
 	}
 	if sh == nil {
 		return nil
 	}
 	add := func(saved Saved) {
-		v, isGiven := lookUp(n.Set, saved.Path)
-		if base, isSaid := lookUp(n.Base, saved.Path); isGiven && isSaid {
+		v, isGiven := LookUp(n.Set, saved.Path)
+		if base, isSaid := LookUp(n.Base, saved.Path); isGiven && isSaid {
 			saved.Base, _ = value.Encode(base) // the op is yet to be validated
 			saved.Value, _ = value.Encode(v)
 			saved.record = Key{sh.Slot, id}
@@ -50,30 +50,30 @@ func (t *Translator) SavedBy(version uint32, n *NamedOp, src Space) (all []Saved
 	}
 	if sh.holdsRows() {
 		for _, name := range slices.Sorted(maps.Keys(n.Set)) {
-			add(Saved{Path: name, slot: sh.fields[0].Slot, isRow: true})
+			add(Saved{Path: name, slot: sh.Shown[0].Slot, isRow: true})
 		}
 		return all
 	}
-	for _, f := range sh.fields {
+	for _, f := range sh.Shown {
 		hasParts := f.Def.Type.Kind == schema.Array || f.Def.Type.Kind == schema.Map
 		rule := t.MergeRule(f.Slot, version)
 		showsWhole := hasParts && !f.hasItems && rule == ""
-		add(Saved{Path: f.path, Rule: rule, Merges: t.keepsBoth(f, version), ShowsWhole: showsWhole, slot: f.Slot})
+		add(Saved{Path: f.Path, Rule: rule, Merges: t.keepsBoth(f, version), ShowsWhole: showsWhole, slot: f.Slot})
 	}
-	for _, list := range sh.lists {
+	for _, list := range sh.Lists {
 		add(Saved{Path: list.List.Path, Merges: t.keepsBothIn(list, version), list: list})
 	}
 	return all
 }
 
-func (t *Translator) keepsBoth(f *field, version uint32) bool {
+func (t *Translator) keepsBoth(f *Field, version uint32) bool {
 	rule := t.MergeRule(f.Slot, version)
 	return rule == schema.MergeSum || rule == schema.MergeText
 }
 
-func (t *Translator) keepsBothIn(sh *shape, version uint32) bool {
-	return slices.ContainsFunc(sh.fields, func(f *field) bool { return t.keepsBoth(f, version) }) ||
-		slices.ContainsFunc(sh.lists, func(list *shape) bool { return t.keepsBothIn(list, version) })
+func (t *Translator) keepsBothIn(sh *Shape, version uint32) bool {
+	return slices.ContainsFunc(sh.Shown, func(f *Field) bool { return t.keepsBoth(f, version) }) ||
+		slices.ContainsFunc(sh.Lists, func(list *Shape) bool { return t.keepsBothIn(list, version) })
 }
 
 // MayHoldWorkOf reports whether what a field now shows may have a change by one of some writers.
@@ -113,8 +113,8 @@ func (t *Translator) MayChange(op *Op, f *Saved, src Source) bool {
 	if f.list == nil {
 		return op.ID == f.record.ID && slices.ContainsFunc(op.Writes, func(w Write) bool { return t.cellSets(&Cell{Set: w.Set}, f.slot) })
 	}
-	var isAt func(list *shape, id string) bool
-	isAt = func(list *shape, id string) bool {
+	var isAt func(list *Shape, id string) bool
+	isAt = func(list *Shape, id string) bool {
 		name, _ := value.Encode(id)
 		if op.ID == id || slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Value == name }) {
 			return true
@@ -122,7 +122,7 @@ func (t *Translator) MayChange(op *Op, f *Saved, src Source) bool {
 			return false
 		}
 		for child := range src.Children(list.Slot, list.Link.Slot, id) {
-			if isAt(nil, child) || slices.ContainsFunc(list.lists, func(inner *shape) bool { return isAt(inner, child) }) {
+			if isAt(nil, child) || slices.ContainsFunc(list.Lists, func(inner *Shape) bool { return isAt(inner, child) }) {
 				return true
 			}
 		}
@@ -149,10 +149,10 @@ func (f *Saved) Replacement() Op {
 	return Op{Address: Address{Key: f.record}, Writes: []Write{{Set: Set{f.slot.ID, f.Value}}}}
 }
 
-func (sh *shape) hasEntryBy(writers map[uint64]bool, parent string, src Source) bool {
+func (sh *Shape) hasEntryBy(writers map[uint64]bool, parent string, src Source) bool {
 	for id, r := range src.Children(sh.Slot, sh.Link.Slot, parent) {
-		isBelow := func(list *shape) bool { return list.hasEntryBy(writers, id, src) }
-		if r.Text(sh.Link.Slot) == parent && (r.hasOpBy(writers) || slices.ContainsFunc(sh.lists, isBelow)) {
+		isBelow := func(list *Shape) bool { return list.hasEntryBy(writers, id, src) }
+		if r.Text(sh.Link.Slot) == parent && (r.hasOpBy(writers) || slices.ContainsFunc(sh.Lists, isBelow)) {
 			return true
 		}
 	}
@@ -166,7 +166,7 @@ func (r *Record) hasOpBy(writers map[uint64]bool) bool {
 
 // ValueAt returns what an object that is shaped like [NamedOp.Set] has for a field, or nil.
 func ValueAt(object map[string]any, path string) any {
-	v, _ := lookUp(object, path)
+	v, _ := LookUp(object, path)
 	return v
 }
 
@@ -175,7 +175,7 @@ func WithValue(object map[string]any, path string, v any) map[string]any {
 	name, rest, isNested := strings.Cut(path, ".")
 	_, isSpelledWhole := object[path]
 	if inner, ok := object[name].(map[string]any); ok && isNested && !isSpelledWhole {
-		return with(maps.Clone(object), name, WithValue(inner, rest, v))
+		return With(maps.Clone(object), name, WithValue(inner, rest, v))
 	}
-	return with(maps.Clone(object), path, v)
+	return With(maps.Clone(object), path, v)
 }

@@ -30,7 +30,7 @@ func (v figures) isRepeat() bool {
 }
 
 // repeatedIn does the same for a list or one of its entries.
-func (t *Translator) repeatedIn(version uint32, list *shape, v figures) (_ any, isFound bool) {
+func (t *Translator) repeatedIn(version uint32, list *Shape, v figures) (_ any, isFound bool) {
 	if entries, ok := v.was.([]any); ok {
 		entries = slices.Clone(entries)
 		for at, entry := range entries {
@@ -47,12 +47,12 @@ func (t *Translator) repeatedIn(version uint32, list *shape, v figures) (_ any, 
 	at := func(path string) figures {
 		return v.each(func(each any) any { object, _ := each.(map[string]any); return ValueAt(object, path) })
 	}
-	for _, f := range list.fields {
-		if t.MergeRule(f.Slot, version) == schema.MergeSum && at(f.path).isRepeat() {
-			entry, isFound = WithValue(entry, f.path, at(f.path).is), true
+	for _, f := range list.Shown {
+		if t.MergeRule(f.Slot, version) == schema.MergeSum && at(f.Path).isRepeat() {
+			entry, isFound = WithValue(entry, f.Path, at(f.Path).is), true
 		}
 	}
-	for _, inner := range list.lists {
+	for _, inner := range list.Lists {
 		if with, ok := t.repeatedIn(version, inner, at(inner.List.Path)); ok {
 			entry, isFound = WithValue(entry, inner.List.Path, with), true
 		}

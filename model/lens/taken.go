@@ -14,27 +14,17 @@ import (
 
 // HidesIn reports whether some collection of a version shows only part of a stored table's records.
 func (t *Translator) HidesIn(version uint32, table schema.Slot) bool {
-	return slices.ContainsFunc(t.shapesOf(version, table), (*shape).hides)
+	return slices.ContainsFunc(t.shapesOf(version, table), (*Shape).hides)
 }
 
-func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil }
+func (sh *Shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil }
 
-// checkShown refuses a create or a delete of a record that a collection does not show, if the author has the records.
-func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
-	if kind != Create && kind != Delete || len(sh.conditions) == 0 || d.Space == nil {
-		return nil
-	}
-	src := d.seen()
-	if r := src.Record(sh.Slot, id); !r.Exists() || r.Deleted() && !d.Program || d.meets(sh, subject{id, r, src}) {
-		return nil // a device leaves a deleted record to the server, which knows what the author had seen
-	} else if kind == Delete || sh.Part != nil {
-		return &Error{RecordMissing, fmt.Sprintf("%s does not show a record %s", sh.Name, quote(id))}
-	}
-	return &Error{IDTaken, takenReason(sh, id)}
-}
+// HasConditions reports whether a record must meet some condition to be in the table.
+func (sh *Shape) HasConditions() bool { return len(sh.conditions) > 0 }
 
-func takenReason(sh *shape, id string) string {
-	return fmt.Sprintf("%s is the id of a record that %s does not show: choose another", quote(id), sh.Name)
+// TakenReason says why a create is rejected as [IDTaken].
+func TakenReason(sh *Shape, id string) string {
+	return fmt.Sprintf("%s is the id of a record that %s does not show: choose another", Quote(id), sh.Name)
 }
 
 // Takes returns why a create must be rejected as [IDTaken], if no collection through which it can have been written shows
@@ -45,41 +35,41 @@ func (t *Translator) Takes(version uint32, op *Op, sawRecord bool, saw func(*Sta
 		return ""
 	}
 	// Two writers who both give a list its first entry choose one id on purpose.
-	if sh := t.shape(version, op.Table); sh.List != nil && sh.List.Form == schema.AsFirst && strings.HasPrefix(op.ID, op.Text(sh.Link.Slot)+derivedMark) {
+	if sh := t.Shape(version, op.Table); sh.List != nil && sh.List.Form == schema.AsFirst && strings.HasPrefix(op.ID, op.Text(sh.Link.Slot)+DerivedMark) {
 		return ""
 	}
 	r := src.Record(op.Table, op.ID)
 	for _, sh := range t.shapesOf(version, op.Table) {
 		if !r.Exists() || !sh.mayHaveCreated(op) {
 			continue
-		} else if t.meets(sh, subject{op.ID, r, src}) || sawRecord && t.mayHaveLeft(sh, r, saw) {
+		} else if t.Meets(sh, Subject{op.ID, r, src}) || sawRecord && t.mayHaveLeft(sh, r, saw) {
 			return ""
 		}
-		reason = takenReason(sh, op.ID)
+		reason = TakenReason(sh, op.ID)
 	}
 	return reason
 }
 
 // mayHaveCreated reports whether a create names a collection. If it names none, it must write only what that shows or fills in.
-func (sh *shape) mayHaveCreated(op *Op) bool {
+func (sh *Shape) mayHaveCreated(op *Op) bool {
 	if op.Through != 0 {
 		return op.Through == sh.Identity()
 	}
 	return sh.Part == nil && !slices.ContainsFunc(op.Writes, func(w Write) bool { return !sh.shows(w.Slot) && !sh.fillsIn(w.Set) })
 }
 
-func (sh *shape) shows(slot schema.Slot) bool {
-	f := sh.bySlot[slot]
+func (sh *Shape) shows(slot schema.Slot) bool {
+	f := sh.BySlot[slot]
 	return f != nil && !f.hidden
 }
 
-func (sh *shape) fillsIn(set Set) bool {
+func (sh *Shape) fillsIn(set Set) bool {
 	return slices.ContainsFunc(sh.fills, func(fill Write) bool { return fill.Set == set })
 }
 
 // mayHaveLeft reports whether an author has missed a write on which a collection's conditions depend.
 // The record's own create is no such write.
-func (t *Translator) mayHaveLeft(sh *shape, r *Record, saw func(*Stamp) bool) bool {
+func (t *Translator) mayHaveLeft(sh *Shape, r *Record, saw func(*Stamp) bool) bool {
 	return slices.ContainsFunc(r.Cells, func(c Cell) bool {
 		return c.Position > r.CreatedAt() && !saw(&c.Stamp) && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {
 			return t.formulaOf(condition.Slot).watches(func(s *Slot) bool { return t.cellSets(&c, s) })
@@ -89,13 +79,13 @@ func (t *Translator) mayHaveLeft(sh *shape, r *Record, saw func(*Stamp) bool) bo
 
 // Sibling returns another collection of a version that has a record, if the table that is named does not. The record may be deleted.
 func (t *Translator) Sibling(version uint32, table *schema.Table, id string, src Source) string {
-	own, of := t.shape(version, table.Identity()), subject{id, src.Record(table.Slot, id), src}
-	if !of.Exists() || t.meets(own, of) {
+	own, of := t.Shape(version, table.Identity()), Subject{id, src.Record(table.Slot, id), src}
+	if !of.Exists() || t.Meets(own, of) {
 		return ""
 	}
-	for _, sh := range own.siblings {
+	for _, sh := range own.Siblings {
 		isWhole := sh.Part == nil && (sh.Source == nil || sh.Source.Kind != schema.Items)
-		if isWhole && sh.Collection() != own.Collection() && t.meets(sh, of) {
+		if isWhole && sh.Collection() != own.Collection() && t.Meets(sh, of) {
 			return sh.Collection()
 		}
 	}

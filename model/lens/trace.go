@@ -10,7 +10,7 @@ import (
 // job hides its visits, for example, and editing an item changes the record whose list it is in.
 // Each map is by the stored table that the op is on.
 type Dependencies struct {
-	shown     map[schema.Slot][]*shape      // the collections that show its records
+	shown     map[schema.Slot][]*Shape      // the collections that show its records
 	parents   map[schema.Slot][]schema.Link // the records that list its records, or compute from them
 	children  map[schema.Slot][]schema.Link // the tables whose records are hidden with its own, and by which slot
 	referrers map[schema.Slot][]schema.Slot // the tables that compute from a record of it that they refer to, or join
@@ -20,23 +20,23 @@ type Dependencies struct {
 // Dependencies returns those of a published version.
 func (t *Translator) Dependencies(version uint32) *Dependencies {
 	d := &Dependencies{
-		shown: map[schema.Slot][]*shape{}, parents: map[schema.Slot][]schema.Link{}, children: map[schema.Slot][]schema.Link{},
+		shown: map[schema.Slot][]*Shape{}, parents: map[schema.Slot][]schema.Link{}, children: map[schema.Slot][]schema.Link{},
 		referrers: map[schema.Slot][]schema.Slot{}, tied: map[schema.Slot][]schema.Slot{},
 	}
 	met := map[*formula]bool{}
 	for _, table := range t.catalog.Version(version).Tables {
-		sh := t.shape(version, table.Identity())
+		sh := t.Shape(version, table.Identity())
 		if sh.List == nil {
 			relate(d.shown, sh.Slot, sh)
 		} else {
-			relate(d.parents, sh.Slot, schema.Link{Table: sh.parent.Slot, Slot: sh.Link.Slot})
+			relate(d.parents, sh.Slot, schema.Link{Table: sh.Parent.Slot, Slot: sh.Link.Slot})
 		}
 		for _, tie := range sh.ties {
 			relate(d.children, tie.to.Slot, schema.Link{Table: sh.Slot, Slot: tie.slot})
 			relate(d.tied, sh.Slot, tie.slot)
 		}
 		for _, entity := range sh.implies {
-			relate(d.referrers, sh.Slot, entity.sources[0].Slot)
+			relate(d.referrers, sh.Slot, entity.Sources[0].Slot)
 		}
 		d.addFormulas(slices.Concat(sh.formulas, sh.tests.formulas), met)
 	}

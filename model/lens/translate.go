@@ -69,7 +69,7 @@ func (t *Translator) Translate(before, after *Record, step *Step, to uint32, src
 		live, deletion := after.undeleted(), Step{Key: step.Key, Effect: &Effect{Cells: []Cell{{Set: Set{DeletedSlot, True}}}}}
 		return append(t.Translate(nil, live, step, to, src), t.Translate(live, after, &deletion, to, src)...)
 	}
-	was, is := subject{step.Key.ID, before, src}, subject{step.Key.ID, after, src}
+	was, is := Subject{step.Key.ID, before, src}, Subject{step.Key.ID, after, src}
 	for _, sh := range t.shapesOf(to, step.Key.Table) {
 		c, shown := t.translate(sh, step, was, is)
 		if shown && sh.composite != nil {
@@ -103,9 +103,9 @@ func kindOf(step *Step, was, is *Record) OpKind {
 	return Update
 }
 
-func (t *Translator) translate(sh *shape, step *Step, was, is subject) (Change, bool) {
+func (t *Translator) translate(sh *Shape, step *Step, was, is Subject) (Change, bool) {
 	kind := kindOf(step, was.Record, is.Record)
-	c := Change{NamedOp: NamedOp{Op: kind.String(), Collection: sh.Name, ID: is.id}}
+	c := Change{NamedOp: NamedOp{Op: kind.String(), Collection: sh.Name, ID: is.ID}}
 	if step.kind() == Drop { // what it was may no longer be known
 		if sh.List != nil {
 			c.Parent = was.Text(sh.Link.Slot)
@@ -113,18 +113,18 @@ func (t *Translator) translate(sh *shape, step *Step, was, is subject) (Change, 
 		return c, true
 	}
 	isNew := kind == Create && !was.Exists()
-	makes, met := isNew && step.kind() != Put, !isNew && t.meets(sh, was)
+	makes, met := isNew && step.kind() != Put, !isNew && t.Meets(sh, was)
 	if sh.List != nil {
 		c.Parent = is.Text(sh.Link.Slot)
 	}
 	if was.Deleted() && is.Deleted() { // a write out of sight
 		return c, false
-	} else if !t.meets(sh, is) {
+	} else if !t.Meets(sh, is) {
 		c.Op = Delete.String()
 		return c, met
 	}
 	enters, moved := !met && !makes, t.movedUnwritten(sh, step, was, is)
-	fields := sh.filter(func(f *field) bool {
+	fields := sh.filter(func(f *Field) bool {
 		starts := makes && (f.initial != value.Null || f.Def.Required || f.ID == sh.Position || len(sh.formulas) > 0)
 		for set := range step.Sets {
 			starts = starts || t.Moves(set.Slot, f.ID)
@@ -136,7 +136,7 @@ func (t *Translator) translate(sh *shape, step *Step, was, is subject) (Change, 
 		c.Untranslated = t.read(sh, is, fields, c.Set)
 	}
 	if !met && sh.Part != nil && sh.Part.Owner != "" {
-		c.Set = with(c.Set, sh.Part.Owner, is.id)
+		c.Set = With(c.Set, sh.Part.Owner, is.ID)
 	}
 	placed := false
 	if sh.List != nil {
@@ -154,23 +154,23 @@ func (t *Translator) translate(sh *shape, step *Step, was, is subject) (Change, 
 }
 
 // movedUnwritten returns a test for the fields that change although the step adds no cell for them, by a formula or a repair.
-func (t *Translator) movedUnwritten(sh *shape, step *Step, was, is subject) func(*field) bool {
+func (t *Translator) movedUnwritten(sh *Shape, step *Step, was, is Subject) func(*Field) bool {
 	if len(sh.formulas) == 0 && step.kind() != Put {
-		return func(*field) bool { return false }
+		return func(*Field) bool { return false }
 	}
 	all := &reading{graph: sh.graph, wanted: sh.shown, formulas: sh.formulas}
-	for _, f := range sh.fields {
+	for _, f := range sh.Shown {
 		all.slots = append(all.slots, f.Slot)
 	}
 	before, after := t.values(all, was), t.values(all, is)
-	return func(f *field) bool {
-		i := slices.Index(sh.fields, f)
-		return !same(before[i], after[i])
+	return func(f *Field) bool {
+		i := slices.Index(sh.Shown, f)
+		return !Same(before[i], after[i])
 	}
 }
 
-func (sh *shape) filter(keep func(*field) bool) (kept []*field) {
-	for _, f := range sh.fields {
+func (sh *Shape) filter(keep func(*Field) bool) (kept []*Field) {
+	for _, f := range sh.Shown {
 		if keep(f) {
 			kept = append(kept, f)
 		}
@@ -179,17 +179,17 @@ func (sh *shape) filter(keep func(*field) bool) (kept []*field) {
 }
 
 // compose turns what a source sees of an op into what its composite does.
-func (t *Translator) compose(sh *shape, c Change, was, is subject) (changes []Change) {
+func (t *Translator) compose(sh *Shape, c Change, was, is Subject) (changes []Change) {
 	if sh.Source.Kind != schema.Items {
 		c.Collection, c.ID = sh.Collection(), sh.rowID(is)
 		return []Change{c}
 	}
-	rowsIn := func(of subject) []Row {
-		view, _ := t.view(sh, of)
-		return sh.itemRows(of.id, view[schema.ItemsField])
+	rowsIn := func(of Subject) []Row {
+		view, _ := t.ViewOf(sh, of)
+		return sh.itemRows(of.ID, view[schema.ItemsField])
 	}
 	before, after := map[string]map[string]any{}, []Row(nil)
-	if c.Op == Update.String() || c.Op == Delete.String() || c.Op == Create.String() && was.Born != 0 && t.meets(sh, was) {
+	if c.Op == Update.String() || c.Op == Delete.String() || c.Op == Create.String() && was.Born != 0 && t.Meets(sh, was) {
 		for _, row := range rowsIn(was) {
 			before[row.ID] = row.Document
 		}
@@ -204,7 +204,7 @@ func (t *Translator) compose(sh *shape, c Change, was, is subject) (changes []Ch
 		old, existed := before[row.ID]
 		delete(before, row.ID)
 		maps.DeleteFunc(row.Document, func(name string, v any) bool {
-			return name == "id" || existed && same(v, old[name])
+			return name == "id" || existed && Same(v, old[name])
 		})
 		if !existed {
 			change(Create, row.ID, row.Document)
@@ -219,17 +219,17 @@ func (t *Translator) compose(sh *shape, c Change, was, is subject) (changes []Ch
 }
 
 // impliedBy returns a create for each entity that shows only because a change refers to it.
-func (t *Translator) impliedBy(sh *shape, c Change, is subject) (changes []Change) {
+func (t *Translator) impliedBy(sh *Shape, c Change, is Subject) (changes []Change) {
 	for _, entity := range slices.Compact(slices.Clone(sh.implies)) {
-		fields := slices.DeleteFunc(slices.Clone(entity.referrers[sh]), func(f *field) bool {
-			_, set := lookUp(c.Set, f.path)
-			return !set || is.src == nil
+		fields := slices.DeleteFunc(slices.Clone(entity.referrers[sh]), func(f *Field) bool {
+			_, set := LookUp(c.Set, f.Path)
+			return !set || is.Src == nil
 		})
 		for i := range fields {
 			for _, row := range t.implied(entity, sh, fields[i:i+1], is) {
 				delete(row.Document, "id")
 				changes = append(changes, Change{NamedOp: NamedOp{
-					Op: Create.String(), Collection: entity.name, ID: row.ID, Set: row.Document,
+					Op: Create.String(), Collection: entity.Name, ID: row.ID, Set: row.Document,
 				}})
 			}
 		}

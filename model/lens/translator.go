@@ -24,8 +24,8 @@ type Translator struct {
 type version struct {
 	slots []*Slot // those that it introduces, by ordinal; nil for a table's
 	// shapes has each table under its identity, and the first of a stored table's under that too.
-	shapes     map[schema.Slot]*shape
-	composites map[string]*composite
+	shapes     map[schema.Slot]*Shape
+	composites map[string]*Composite
 	parent     uint32
 	settings   map[*Slot][]setting // by origin, for every field that it shows
 }
@@ -78,6 +78,9 @@ func (t *Translator) IsStructure(id schema.Slot) bool {
 // children's table, and the slot that holds their parent's id. [Translator.BoundBelow] has those that still bind.
 func (t *Translator) Below(table schema.Slot) []schema.Link { return t.below[table] }
 
+// IsPublished reports whether the catalog has a version.
+func (t *Translator) IsPublished(version uint32) bool { return t.version(version) != nil }
+
 // version returns a version, or nil if it is not published.
 func (t *Translator) version(number uint32) *version {
 	if number >= uint32(len(t.versions)) {
@@ -102,8 +105,8 @@ func (t *Translator) Slots(table schema.Slot) []*Slot {
 	return nil
 }
 
-// shape returns a table as a version sees it, or nil.
-func (t *Translator) shape(version uint32, table schema.Slot) *shape {
+// Shape returns a table as a version sees it, or nil.
+func (t *Translator) Shape(version uint32, table schema.Slot) *Shape {
 	if v := t.version(version); v != nil {
 		return v.shapes[table]
 	}
@@ -111,18 +114,18 @@ func (t *Translator) shape(version uint32, table schema.Slot) *shape {
 }
 
 // shapesOf returns all the tables in which a version shows the records stored under a slot.
-func (t *Translator) shapesOf(version uint32, stored schema.Slot) []*shape {
-	if sh := t.shape(version, stored); sh != nil {
-		return sh.siblings
+func (t *Translator) shapesOf(version uint32, stored schema.Slot) []*Shape {
+	if sh := t.Shape(version, stored); sh != nil {
+		return sh.Siblings
 	}
 	return nil
 }
 
-// shapeNamed returns the table that has this name in a version, or nil.
-func (t *Translator) shapeNamed(version uint32, name string) *shape {
+// ShapeNamed returns the table that has this name in a version, or nil.
+func (t *Translator) ShapeNamed(version uint32, name string) *Shape {
 	if v := t.catalog.Version(version); v != nil {
 		if table := v.Table(name); table != nil {
-			return t.shape(version, table.Identity())
+			return t.Shape(version, table.Identity())
 		}
 	}
 	return nil

@@ -28,7 +28,7 @@ func (t *Translator) findUses() {
 			until = math.MaxUint64
 		}
 		for _, sh := range t.versions[v.Number].shapes {
-			for id := range sh.bySlot {
+			for id := range sh.BySlot {
 				if sh.shows(id) {
 					shown[t.Slot(id)] = max(shown[t.Slot(id)], until)
 				}
@@ -47,19 +47,19 @@ func (t *Translator) findUses() {
 }
 
 // conceals reports whether a slot holds values of its own that the table does not show.
-func (sh *shape) conceals(s *Slot) bool {
+func (sh *Shape) conceals(s *Slot) bool {
 	return !sh.shows(s.ID) && s.condition == nil && !s.IsMemory()
 }
 
 // ShowsAsList reports whether a version shows the records of a table as the entries of a list.
 func (t *Translator) ShowsAsList(version uint32, table schema.Slot) bool {
-	sh := t.shape(version, table)
+	sh := t.Shape(version, table)
 	return sh != nil && sh.List != nil
 }
 
 // MayHideInEntries reports whether a version shows a table as a list, and lacks some of its slots that are in use.
 func (t *Translator) MayHideInEntries(version uint32, table schema.Slot) bool {
-	sh := t.shape(version, table)
+	sh := t.Shape(version, table)
 	return t.ShowsAsList(version, table) && slices.ContainsFunc(sh.graph.slots, func(s *Slot) bool {
 		return sh.conceals(s) && !s.IsOrder() && s.IsInUse(t.catalog.Revision())
 	})
@@ -67,13 +67,13 @@ func (t *Translator) MayHideInEntries(version uint32, table schema.Slot) bool {
 
 // ShowsEachRecord reports whether a version has a table, and does not show only the first entry of each of its lists.
 func (t *Translator) ShowsEachRecord(version uint32, table schema.Slot) bool {
-	sh := t.shape(version, table)
+	sh := t.Shape(version, table)
 	return sh != nil && (sh.List == nil || sh.List.Form != schema.AsFirst)
 }
 
 // Unshown returns the slots in which some cells have a value that does not follow from those on show in a version, which has their table.
 func (t *Translator) Unshown(version uint32, table schema.Slot, cells []Cell) []*Slot {
-	sh := t.shape(version, table)
+	sh := t.Shape(version, table)
 	all, implied := t.foldWithImplied(sh, cells)
 	return slices.DeleteFunc(slices.Clone(sh.graph.slots), func(s *Slot) bool {
 		return !sh.conceals(s) || s.IsOrder() || !items.Hides(all[s.Index].Value, implied[s.Index].Value)
@@ -81,7 +81,7 @@ func (t *Translator) Unshown(version uint32, table schema.Slot, cells []Cell) []
 }
 
 // foldWithImplied returns the values of a record, and those that it would have if only the fields of a table had been written.
-func (t *Translator) foldWithImplied(sh *shape, cells []Cell) (all, implied Values) {
+func (t *Translator) foldWithImplied(sh *Shape, cells []Cell) (all, implied Values) {
 	all = t.Fold(sh.Slot, cells)
 	var shown []Cell
 	for _, w := range sh.fills {
@@ -89,8 +89,19 @@ func (t *Translator) foldWithImplied(sh *shape, cells []Cell) (all, implied Valu
 			shown = append(shown, Cell{Set: w.Set})
 		}
 	}
-	for _, f := range sh.fields {
-		shown = append(shown, Cell{Set: Set{f.ID, encoded(all[f.Index].Value)}})
+	for _, f := range sh.Shown {
+		shown = append(shown, Cell{Set: Set{f.ID, Encoded(all[f.Index].Value)}})
 	}
 	return all, t.Fold(sh.Slot, shown)
+}
+
+// HiddenSlots returns an exception for each slot in which an entry of a list has a value that its version cannot see.
+func (t *Translator) HiddenSlots(sh *Shape, r *Record) (hidden []Exception) {
+	all, implied := t.foldWithImplied(sh, r.WithOwnCells().Cells)
+	for _, s := range sh.graph.slots {
+		if v := all[s.Index].Value; sh.BySlot[s.ID] == nil && sh.conceals(s) && v != nil && Encoded(v) != Encoded(implied[s.Index].Value) {
+			hidden = append(hidden, Exception{Slot: s.ID})
+		}
+	}
+	return hidden
 }

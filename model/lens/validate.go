@@ -21,9 +21,9 @@ func (t *Translator) Validate(version uint32, ops []Op) error {
 	v := t.version(version)
 	switch {
 	case v == nil:
-		return invalid("version %d is not published", version)
+		return Invalidf("version %d is not published", version)
 	case len(ops) == 0:
-		return invalid("an edit needs at least one op")
+		return Invalidf("an edit needs at least one op")
 	case len(ops) > MaxOps:
 		return &Error{TooLarge, fmt.Sprintf("an edit may have %d ops, and this has %d", MaxOps, len(ops))}
 	}
@@ -31,16 +31,16 @@ func (t *Translator) Validate(version uint32, ops []Op) error {
 		op := &ops[i]
 		sh := v.shapes[op.Table]
 		if sh == nil || sh.Slot != op.Table {
-			return invalid("op %d: version %d has no collection with slot %d", i+1, version, op.Table)
+			return Invalidf("op %d: version %d has no collection with slot %d", i+1, version, op.Table)
 		}
 		if op.Transfer != nil && (i < len(ops)-1 || op.Create || len(op.Writes) > 0 || op.Move != nil || op.Settle != nil) {
-			return invalid("op %d: only the last op can move its record to another space, and it can do nothing else", i+1)
+			return Invalidf("op %d: only the last op can move its record to another space, and it can do nothing else", i+1)
 		}
-		if named := v.shapes[op.Through]; op.Through != 0 && (!slices.Contains(sh.siblings, named) || named.Part != nil) {
-			return invalid("op %d: its record cannot be created in the collection with slot %d", i+1, op.Through)
+		if named := v.shapes[op.Through]; op.Through != 0 && (!slices.Contains(sh.Siblings, named) || named.Part != nil) {
+			return Invalidf("op %d: its record cannot be created in the collection with slot %d", i+1, op.Through)
 		}
 		if sh, problem := sh.checkAny(op, t.catalog.Erased()); problem != "" {
-			return invalid("%s %s %s at version %d: %s", op.Kind(), sh.Name, quote(op.ID), version, problem)
+			return Invalidf("%s %s %s at version %d: %s", op.Kind(), sh.Name, Quote(op.ID), version, problem)
 		}
 	}
 	return nil
@@ -48,23 +48,23 @@ func (t *Translator) Validate(version uint32, ops []Op) error {
 
 // checkAny returns no problem if op is valid for any table of the same records as sh. Otherwise it
 // returns that of a table which has the op's first slot, if there is one.
-func (sh *shape) checkAny(op *Op, erased []schema.Slot) (blamed *shape, problem string) {
-	for _, sibling := range sh.siblings {
-		found := sibling.checkOp(op, erased)
+func (sh *Shape) checkAny(op *Op, erased []schema.Slot) (blamed *Shape, problem string) {
+	for _, sibling := range sh.Siblings {
+		found := sibling.CheckOp(op, erased)
 		if found == "" {
 			return nil, ""
-		} else if blamed == nil || len(op.Writes) > 0 && blamed.bySlot[op.Writes[0].Slot] == nil {
+		} else if blamed == nil || len(op.Writes) > 0 && blamed.BySlot[op.Writes[0].Slot] == nil {
 			blamed, problem = sibling, found
 		}
 	}
 	return blamed, problem
 }
 
-// checkOp returns what is wrong with op, or "". An erased field is not required, since a device drops it from pending edits.
-func (sh *shape) checkOp(op *Op, erased []schema.Slot) string {
+// CheckOp returns what is wrong with op, or "". An erased field is not required, since a device drops it from pending edits.
+func (sh *Shape) CheckOp(op *Op, erased []schema.Slot) string {
 	switch kind := op.Kind(); {
 	case sh.Part != nil && kind != Update:
-		return "it is part of the records of " + sh.whole.Name + ", so it can only be updated"
+		return "it is part of the records of " + sh.Whole.Name + ", so it can only be updated"
 	case !IsID(op.ID):
 		return fmt.Sprintf("an id must be text of 1 to %d bytes", MaxIDBytes)
 	case op.Move != nil || op.Settle != nil:
@@ -74,27 +74,27 @@ func (sh *shape) checkOp(op *Op, erased []schema.Slot) string {
 	}
 	for i := range op.Writes {
 		w := &op.Writes[i]
-		f := sh.bySlot[w.Slot]
+		f := sh.BySlot[w.Slot]
 		if f == nil {
 			return fmt.Sprintf("there is no field with slot %d", w.Slot)
 		}
 		if i > 0 && w.Slot <= op.Writes[i-1].Slot {
-			return f.path + " is set twice, or out of order"
+			return f.Path + " is set twice, or out of order"
 		}
 		if problem := sh.checkValue(f, w.Value); problem != "" {
-			return f.path + " " + problem
+			return f.Path + " " + problem
 		}
 		if problem := f.checkBase(w); problem != "" {
-			return "the base of " + f.path + " " + problem
+			return "the base of " + f.Path + " " + problem
 		}
 		if w.Fill && !op.Create {
-			return f.path + " is a default, which only a create fills in"
+			return f.Path + " is a default, which only a create fills in"
 		}
 	}
 	if op.Create {
 		for _, f := range sh.needed {
 			if op.Find(f.ID) == nil && !slices.Contains(erased, f.ID) {
-				return f.path + " is required"
+				return f.Path + " is required"
 			}
 		}
 	}
@@ -112,7 +112,7 @@ func checkDeletion(op *Op) string {
 }
 
 // checkAction returns what is wrong with the move of an item or with a settlement, or "".
-func (sh *shape) checkAction(op *Op) string {
+func (sh *Shape) checkAction(op *Op) string {
 	if op.Create || len(op.Writes) > 0 || op.Move != nil && op.Settle != nil {
 		return "an op that moves an item or settles a conflict can do nothing else"
 	}
@@ -123,7 +123,7 @@ func (sh *shape) checkAction(op *Op) string {
 		return ""
 	}
 	m := op.Move
-	switch f := sh.bySlot[m.Slot]; {
+	switch f := sh.BySlot[m.Slot]; {
 	case f == nil || !items.IsList(f.Def.Type):
 		return fmt.Sprintf("there is no array of objects with slot %d", m.Slot)
 	case m.To.Table != op.Table || !IsID(m.To.ID) || m.To.ID == op.ID:
@@ -137,7 +137,7 @@ func (sh *shape) checkAction(op *Op) string {
 }
 
 // checkBase returns what is wrong with the base of a write whose value is valid, or "".
-func (f *field) checkBase(w *Write) string {
+func (f *Field) checkBase(w *Write) string {
 	if err := w.Base.Check(w.Value); err != nil {
 		return "is not a value: " + err.Error()
 	}
@@ -147,14 +147,14 @@ func (f *field) checkBase(w *Write) string {
 	// A splice of one text is a text, and so the commonest base is not put together.
 	if w.Base != "" && f.Def.Type.Kind != schema.String || w.Base.IsWhole() {
 		if base := w.Base.Apply(w.Value); base != value.Null && !f.holdsRaw(base) {
-			return fmt.Sprintf("must be %s, not %s", describeType(&f.Def.Type), quote(f.Bare(base.Decode())))
+			return fmt.Sprintf("must be %s, not %s", describeType(&f.Def.Type), Quote(f.Bare(base.Decode())))
 		}
 	}
 	return ""
 }
 
 // checkValue returns why f cannot be set to v, or "".
-func (sh *shape) checkValue(f *field, v value.Raw) string {
+func (sh *Shape) checkValue(f *Field, v value.Raw) string {
 	if err := v.Check(); err != nil {
 		return "is not a value: " + err.Error()
 	}
@@ -164,16 +164,17 @@ func (sh *shape) checkValue(f *field, v value.Raw) string {
 	case v == value.Null:
 		return ""
 	case !f.holdsRaw(v):
-		return fmt.Sprintf("must be %s, not %s", describeType(&f.Def.Type), quote(f.Bare(v.Decode())))
+		return fmt.Sprintf("must be %s, not %s", describeType(&f.Def.Type), Quote(f.Bare(v.Decode())))
 	case sh.Link != nil && f.ID == sh.Link.Slot && !IsID(v.Text()):
-		return "must be the id of a record of " + sh.parent.Name
+		return "must be the id of a record of " + sh.Parent.Name
 	case (sh.isListOrder(f.ID) || f.ID == sh.Position) && !isPosition(v.Text()):
 		return "must be printable ASCII, and not empty"
 	}
 	return ""
 }
 
-func invalid(format string, args ...any) *Error {
+// Invalidf returns an error with the code [Invalid].
+func Invalidf(format string, args ...any) *Error {
 	return &Error{Invalid, fmt.Sprintf(format, args...)}
 }
 
@@ -211,8 +212,8 @@ func describeType(t *schema.Type) string {
 	return "a " + string(t.Kind)
 }
 
-// quote shows the start of a value, so that a reason stays small whatever the edit held.
-func quote(v any) string {
+// Quote shows the start of a value, so that a reason stays small whatever the edit held.
+func Quote(v any) string {
 	text, err := json.Marshal(v)
 	if err != nil {
 		return "that"

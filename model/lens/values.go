@@ -30,20 +30,20 @@ type crossing struct {
 
 // Equal reports whether two values are the same, and are both translated or both not.
 func (v Value) Equal(other Value) bool {
-	return v.Untranslated == other.Untranslated && same(v.Value, other.Value)
+	return v.Untranslated == other.Untranslated && Same(v.Value, other.Value)
 }
 
-// same is [reflect.DeepEqual], which it leaves only what is not a value.
-func same(a, b any) bool {
+// Same is [reflect.DeepEqual], which it leaves only what is not a value.
+func Same(a, b any) bool {
 	switch a := a.(type) {
 	case nil, bool, float64, string:
 		return a == b
 	case []any:
 		b, ok := b.([]any)
-		return ok && (a == nil) == (b == nil) && slices.EqualFunc(a, b, same)
+		return ok && (a == nil) == (b == nil) && slices.EqualFunc(a, b, Same)
 	case map[string]any:
 		b, ok := b.(map[string]any)
-		return ok && (a == nil) == (b == nil) && maps.EqualFunc(a, b, same)
+		return ok && (a == nil) == (b == nil) && maps.EqualFunc(a, b, Same)
 	}
 	return reflect.DeepEqual(a, b)
 }
@@ -105,7 +105,7 @@ func (r *runner) run(h *Hop, values Values) {
 			to = Value{Untranslated: true}
 		}
 		if to.Value == nil {
-			to.Value = s.fallback.Decode()
+			to.Value = s.Fallback.Decode()
 		}
 		if to.Value = s.identified(to.Value); to.Untranslated {
 			if crossed == nil {
@@ -164,7 +164,7 @@ func (s *Slot) Holds(v any) bool {
 
 // holdsBare reports whether v is a value of s whose items have yet to get their hidden ids.
 func (s *Slot) holdsBare(v any) bool {
-	raw := encoded(v)
+	raw := Encoded(v)
 	return s.hasItems && raw != "" && s.Def.Type.Holds(raw)
 }
 

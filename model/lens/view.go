@@ -37,31 +37,32 @@ func WithIDs(src Space) Space { return withIDs{src} }
 func (t *Translator) View(
 	version uint32, table schema.Slot, id string, r *Record, src Source,
 ) (map[string]any, []Untranslated) {
-	sh := t.shape(version, table)
+	sh := t.Shape(version, table)
 	if sh == nil {
 		return nil, nil
 	}
-	return t.view(sh, subject{id, r, src})
+	return t.ViewOf(sh, Subject{id, r, src})
 }
 
-func (t *Translator) view(sh *shape, of subject) (map[string]any, []Untranslated) {
-	fields := make(map[string]any, 1+len(sh.fields)+len(sh.lists))
-	fields["id"] = of.id
+// ViewOf returns the fields of a record, without its lists.
+func (t *Translator) ViewOf(sh *Shape, of Subject) (map[string]any, []Untranslated) {
+	fields := make(map[string]any, 1+len(sh.Shown)+len(sh.Lists))
+	fields["id"] = of.ID
 	if sh.Part != nil && sh.Part.Owner != "" {
-		fields[sh.Part.Owner] = of.id
+		fields[sh.Part.Owner] = of.ID
 	}
-	return fields, t.read(sh, of, sh.fields, fields)
+	return fields, t.read(sh, of, sh.Shown, fields)
 }
 
 // read folds a record, and puts some of the fields of sh into an object.
-func (t *Translator) read(sh *shape, of subject, fields []*field, into map[string]any) (untranslated []Untranslated) {
+func (t *Translator) read(sh *Shape, of Subject, fields []*Field, into map[string]any) (untranslated []Untranslated) {
 	cells := t.started(sh.formulas, of)
 	f := t.fold(sh.graph, sh.shown, cells)
 	defer f.release()
 	for _, field := range fields {
 		got := f.values[field.Index]
-		got.Value = sh.display(field, got.Value, of.Born)
-		if _, keeps := of.src.(withIDs); !keeps || sh.holdsRows() {
+		got.Value = sh.Display(field, got.Value, of.Born)
+		if _, keeps := of.Src.(withIDs); !keeps || sh.holdsRows() {
 			got.Value = field.Bare(got.Value)
 		}
 		put(into, field.keys, got.Value)
@@ -70,14 +71,14 @@ func (t *Translator) read(sh *shape, of subject, fields []*field, into map[strin
 			continue
 		}
 		if written := t.blame(field.Slot, of.Cells); written != nil { // else nobody wrote what failed
-			untranslated = append(untranslated, Untranslated{field.path, written})
+			untranslated = append(untranslated, Untranslated{field.Path, written})
 		}
 	}
 	return untranslated
 }
 
-// display returns what a field shows when its slot holds v. A stand-in for null is only shown, and no lens receives it.
-func (sh *shape) display(f *field, v any, born uint64) any {
+// Display returns what a field shows when its slot holds v. A stand-in for null is only shown, and no lens receives it.
+func (sh *Shape) Display(f *Field, v any, born uint64) any {
 	if v == nil && f.Def.Required {
 		return f.Def.Type.Zero()
 	} else if v == nil && f.ID == sh.Position && born != 0 {
@@ -109,10 +110,10 @@ func (t *Translator) NameWrite(by *Stamp, set Set) NamedWrite {
 // pathIn returns the path that a version gives a slot, or "".
 func (t *Translator) pathIn(version uint32, s *Slot) (path string) {
 	for _, sh := range t.shapesOf(version, s.Def.Table) {
-		if f := sh.bySlot[s.ID]; f != nil && !f.hidden {
-			return f.path
+		if f := sh.BySlot[s.ID]; f != nil && !f.hidden {
+			return f.Path
 		} else if f != nil {
-			path = f.path
+			path = f.Path
 		}
 	}
 	return path
@@ -138,7 +139,7 @@ func (t *Translator) Document(
 	if !t.Visible(version, table, id, r, src) {
 		return nil, nil
 	}
-	return t.document(t.shape(version, table), subject{id, r, src})
+	return t.DocumentOf(t.Shape(version, table), Subject{id, r, src})
 }
 
 // DeletedDocument returns a record as a version would see it once it was restored. It returns nil
@@ -146,32 +147,33 @@ func (t *Translator) Document(
 func (t *Translator) DeletedDocument(
 	version uint32, table schema.Slot, id string, r *Record, src Source,
 ) (map[string]any, []Untranslated) {
-	sh, of := t.shape(version, table), subject{id, r, src}
-	if sh == nil || !t.isDeleted(sh, of) {
+	sh, of := t.Shape(version, table), Subject{id, r, src}
+	if sh == nil || !t.IsDeleted(sh, of) {
 		return nil, nil
 	}
-	return t.document(sh, of)
+	return t.DocumentOf(sh, of)
 }
 
-// isDeleted reports whether a record would be in a collection, but for its own delete or a parent's.
-func (t *Translator) isDeleted(sh *shape, of subject) bool {
+// IsDeleted reports whether a record would be in a collection, but for its own delete or a parent's.
+func (t *Translator) IsDeleted(sh *Shape, of Subject) bool {
 	r := of.Record
-	return r.Exists() && t.meets(sh, of) &&
-		(r.Deleted() || sh.hiddenByParents(r, of.src) || sh.Part != nil && sh.whole.hiddenByParents(r, of.src))
+	return r.Exists() && t.Meets(sh, of) &&
+		(r.Deleted() || sh.hiddenByParents(r, of.Src) || sh.Part != nil && sh.Whole.hiddenByParents(r, of.Src))
 }
 
-func (t *Translator) document(sh *shape, of subject) (map[string]any, []Untranslated) {
-	doc, untranslated := t.view(sh, of)
-	for _, list := range sh.lists {
+// DocumentOf returns the fields of a record, with its lists.
+func (t *Translator) DocumentOf(sh *Shape, of Subject) (map[string]any, []Untranslated) {
+	doc, untranslated := t.ViewOf(sh, of)
+	for _, list := range sh.Lists {
 		values := []any{}
-		entries := t.entries(list, of.id, of.src)
+		entries := t.Entries(list, of.ID, of.Src)
 		if list.List.Form == schema.AsFirst {
 			entries = entries[:min(len(entries), 1)]
 		}
 		for i, e := range entries {
-			fields, inner := t.document(list, e.subject)
+			fields, inner := t.DocumentOf(list, e.Subject)
 			if list.List.Scalar {
-				values = append(values, fields[list.fields[0].path])
+				values = append(values, fields[list.Shown[0].Path])
 			} else {
 				values = append(values, fields)
 			}
@@ -199,23 +201,23 @@ func entryPath(list *schema.List, index int, field string) string {
 	return path + "." + field
 }
 
-// An entry is one record of a list.
-type entry struct {
-	subject
-	position string
+// An Entry is one record of a list.
+type Entry struct {
+	Subject
+	Order string
 }
 
-// entries returns the entries that one parent's list shows, in order.
-func (t *Translator) entries(list *shape, parent string, src Source) []entry {
-	var found []entry
+// Entries returns the entries that one parent's list shows, in order.
+func (t *Translator) Entries(list *Shape, parent string, src Source) []Entry {
+	var found []Entry
 	for id, r := range src.Children(list.Slot, list.Link.Slot, parent) {
-		of := subject{id, r, src}
-		if r.IsLive() && r.Text(list.Link.Slot) == parent && t.meets(list, of) && !list.hiddenByRefs(r, src) {
-			found = append(found, entry{of, r.Position(list.List.Order)})
+		of := Subject{id, r, src}
+		if r.IsLive() && r.Text(list.Link.Slot) == parent && t.Meets(list, of) && !list.hiddenByRefs(r, src) {
+			found = append(found, Entry{of, r.Position(list.List.Order)})
 		}
 	}
-	slices.SortFunc(found, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.id, b.id))
+	slices.SortFunc(found, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.ID, b.ID))
 	})
 	return found
 }

@@ -6,24 +6,24 @@ import "github.com/shapeshift-sync/shapeshift/model/schema"
 // conditions, and nothing that it goes with is deleted. An item of a list also needs a document to
 // stand in.
 func (t *Translator) Visible(version uint32, table schema.Slot, id string, r *Record, src Source) bool {
-	sh := t.shape(version, table)
-	return sh != nil && t.visible(sh, subject{id, r, src})
+	sh := t.Shape(version, table)
+	return sh != nil && t.visible(sh, Subject{id, r, src})
 }
 
-func (t *Translator) visible(sh *shape, of subject) bool {
-	if !of.IsLive() || !t.meets(sh, of) {
+func (t *Translator) visible(sh *Shape, of Subject) bool {
+	if !of.IsLive() || !t.Meets(sh, of) {
 		return false
 	}
 	if sh.List == nil {
-		return !sh.hiddenByParents(of.Record, of.src) && (sh.Part == nil || !sh.whole.hiddenByParents(of.Record, of.src))
+		return !sh.hiddenByParents(of.Record, of.Src) && (sh.Part == nil || !sh.Whole.hiddenByParents(of.Record, of.Src))
 	}
 	parent := of.Text(sh.Link.Slot)
-	return t.visible(sh.parent, subject{parent, of.src.Record(sh.Link.Table, parent), of.src}) &&
-		!sh.hiddenByRefs(of.Record, of.src)
+	return t.visible(sh.Parent, Subject{parent, of.Src.Record(sh.Link.Table, parent), of.Src}) &&
+		!sh.hiddenByRefs(of.Record, of.Src)
 }
 
-// meets reports whether a record meets the conditions of sh.
-func (t *Translator) meets(sh *shape, of subject) bool {
+// Meets reports whether a record meets the conditions of sh.
+func (t *Translator) Meets(sh *Shape, of Subject) bool {
 	if len(sh.conditions) == 0 {
 		return true
 	}
@@ -38,13 +38,13 @@ func (t *Translator) meets(sh *shape, of subject) bool {
 // A tie is a link, or a reference that cascades.
 type tie struct {
 	slot schema.Slot
-	to   *shape
+	to   *Shape
 }
 
-func (sh *shape) hiddenByParents(r *Record, src Source) bool { return anyDeleted(sh.ties, r, src) }
+func (sh *Shape) hiddenByParents(r *Record, src Source) bool { return anyDeleted(sh.ties, r, src) }
 
 // hiddenByRefs is hiddenByParents for an item of a list whose own parent is known to show.
-func (sh *shape) hiddenByRefs(r *Record, src Source) bool { return anyDeleted(sh.ties[1:], r, src) }
+func (sh *Shape) hiddenByRefs(r *Record, src Source) bool { return anyDeleted(sh.ties[1:], r, src) }
 
 // anyDeleted reports whether these ties lead from r, through any number of others, to a deleted or superseded
 // record. References may go round in a circle, so it visits each record once.

@@ -31,7 +31,7 @@ func (values Values) Cell(slots ...*Slot) Cell {
 	var wide Wide
 	for _, s := range slices.SortedFunc(slices.Values(slots), func(a, b *Slot) int { return cmp.Compare(a.ID, b.ID) }) {
 		v := values[s.Index]
-		raw := encoded(v.Value)
+		raw := Encoded(v.Value)
 		if raw == "" { // a lens checks each item by itself, so their array can be nested too deeply
 			raw, v = value.Null, Value{Untranslated: true}
 		}
@@ -46,8 +46,8 @@ func (values Values) Cell(slots ...*Slot) Cell {
 	return c
 }
 
-// encoded returns the bytes of a value, or "" if v is not one.
-func encoded(v any) value.Raw {
+// Encoded returns the bytes of a value, or "" if v is not one.
+func Encoded(v any) value.Raw {
 	raw, _ := value.Encode(v)
 	return raw
 }
@@ -58,7 +58,7 @@ func (c *crossing) offer() (sets []Set) {
 		if input := c.inputs[i]; input.crossing != nil && !input.returnsBy(c.hop) {
 			return input.crossing.offer()
 		}
-		sets = append(sets, Set{c.hop.From[i].ID, encoded(c.inputs[i].Value)})
+		sets = append(sets, Set{c.hop.From[i].ID, Encoded(c.inputs[i].Value)})
 	}
 	return sets
 }

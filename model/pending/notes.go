@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 )
 
 // A Note is what a device remembers of a form's save across launches. It has only digests, is stored with its edit, and is never sent.
@@ -123,7 +124,7 @@ func (p Past) notesFrom(shown uint32) (found map[string]lastNote, isNoted bool) 
 }
 
 // since leaves out the edits that had been seen at an opening.
-func (p Past) since(o lens.Opening) Past {
+func (p Past) since(o lower.Opening) Past {
 	p.Edits = slices.DeleteFunc(slices.Clone(p.Edits), func(e *Edit) bool {
 		if v := e.Verdict; v != nil && v.At.Position > 0 && v.At.Epoch == o.Cursor.Epoch && v.At.Position <= o.Cursor.Position {
 			return true

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 )
 
 // The device may have given out the same values many times, and nothing says which of those a copy was made from. So a copy is as
@@ -17,7 +18,7 @@ const recentHandouts = 16
 type opening struct {
 	// serial rises with each view. It is 0 if there is no date.
 	serial uint64
-	lens.Opening
+	lower.Opening
 }
 
 // A handout is a map that the app has been given. It dates a form exactly.
@@ -29,7 +30,7 @@ type handout struct {
 // remember keeps a view that has just been read, from which the app is given doc.
 func (s *Space) remember(v *View, doc map[string]any) {
 	s.device.viewed++
-	v.opened = opening{s.device.viewed, lens.Opening{Cursor: s.copy.Cursor}}
+	v.opened = opening{s.device.viewed, lower.Opening{Cursor: s.copy.Cursor}}
 	for _, c := range v.records {
 		if v.opened.Mine = withMine(v.opened.Mine, c.sight.mine...); c.sight.hasCopy && c.sight.cursor.Position < v.opened.Cursor.Position {
 			v.opened.Cursor = c.sight.cursor
@@ -42,7 +43,7 @@ func (s *Space) remember(v *View, doc map[string]any) {
 
 // openingOf returns when the form of an op was opened. Without a Base, each of its values may be of another age.
 func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
-	undated := opening{0, lens.Opening{Cursor: lens.Cursor{Epoch: s.copy.Cursor.Epoch}, IsUndated: true}}
+	undated := opening{0, lower.Opening{Cursor: lens.Cursor{Epoch: s.copy.Cursor.Epoch}, IsUndated: true}}
 	if n.Base == nil {
 		return undated
 	}
@@ -62,14 +63,14 @@ func (s *Space) openingOf(version uint32, n *lens.NamedOp) opening {
 			}
 		}
 	}
-	if earliest == nil || oldest != nil && (s.agrees(version, n, oldest) || !isSaved && !s.device.t.IsNewer(version, n, oldest, oldest.opened.Cursor, s)) {
+	if earliest == nil || oldest != nil && (s.agrees(version, n, oldest) || !isSaved && !lower.IsNewer(s.device.t, version, n, oldest, oldest.opened.Cursor, s)) {
 		return undated
 	}
 	return earliest.opened
 }
 
 func (s *Space) agrees(version uint32, n *lens.NamedOp, v *View) bool {
-	return v.version == version && s.device.t.Agrees(version, n, v)
+	return v.version == version && lower.Agrees(s.device.t, version, n, v)
 }
 
 // hasHandedOut reports whether an op's Base is the very one that the app was given.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -167,13 +168,13 @@ func (f *form) isEqualByChance(field *lens.Saved, present any) bool {
 
 // lastShown returns when this launch last found the record at the values of the Base. The saves before that have been undone,
 // and the form may have been opened since.
-func (f *form) lastShown() lens.Opening {
+func (f *form) lastShown() lower.Opening {
 	for _, v := range slices.Backward(f.views.of(lens.Name{Collection: f.op.Collection, ID: f.op.ID})) {
 		if !v.isSaved && f.agrees(f.version, &f.op, v) {
 			return v.opened.Opening
 		}
 	}
-	return lens.Opening{}
+	return lower.Opening{}
 }
 
 func (f *form) findEarlier(present map[string]any, last map[string]value.Raw, hasSaved bool) error {

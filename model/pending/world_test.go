@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -82,8 +83,8 @@ func (w *world) slot(version uint32, path string) schema.Slot {
 
 // colleague logs an edit by somebody who has seen everything.
 func (w *world) colleague(version uint32, op string) {
-	author := lens.Author{Version: version, Space: w.a.Copy().Records, Seed: w.position}
-	ops, _, err := w.t.Lower(&author, []lens.NamedOp{parse[lens.NamedOp](op)})
+	author := lower.Author{Version: version, Space: w.a.Copy().Records, Seed: w.position}
+	ops, _, err := lower.Edit(w.t, &author, []lens.NamedOp{parse[lens.NamedOp](op)})
 	w.log(&pending.Edit{Writer: 99, Seq: w.position + 1, Version: version, Ops: must.Get(ops, err)})
 }
 

@@ -190,7 +190,9 @@ func (c *itemScene) writeOf(w *lens.Write) *array.Write {
 		write.Base, write.Purpose = now[write.Slot.Index].Value, array.Replace
 	}
 	if s.op == nil || s.op.Settle != nil && s.op.Settle.Conflict.Kind == lens.Stray {
-		write.Purpose = array.Land
+		if write.Purpose = array.Land; s.logged != nil {
+			write.Logged = s.t.FoldField(write.Slot, slices.Concat(s.claims.cells, s.unclaimed))[write.Slot.Index].Value
+		}
 	} else if s.op.Settle != nil {
 		write.Purpose, write.Winner = array.Undo, s.op.Settle.Conflict.Won
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/story"
 )
@@ -61,7 +62,7 @@ func newTree() *tree {
 
 func (s *tree) submit(writer uint64, named []lens.NamedOp) {
 	s.seq++
-	edit := &pending.Edit{Writer: writer, Seq: s.seq, Version: 1, Ops: must.Get(s.Translator().Resolve(1, named))}
+	edit := &pending.Edit{Writer: writer, Seq: s.seq, Version: 1, Ops: must.Get(lower.Resolve(s.Translator(), 1, named))}
 	if verdict := s.Submit(fmt.Sprint(writer), edit, ""); verdict.Code != "" {
 		panic(verdict.Reason)
 	}

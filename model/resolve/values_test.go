@@ -36,6 +36,15 @@ func TestAPartThatShowedThroughIsSeenAfterARollback(t *testing.T) {
 	}
 }
 
+// In each, the server cuts a write by a split that has been rolled back. journal/tracing-four-seeds.md has the stories.
+func TestAWriteThatAWithdrawnSplitCutsHoldsToTheLaws(t *testing.T) {
+	for _, seed := range []int{9311254, 9311496} {
+		if broken := try(&trial{seed: seed}, playValues); broken != nil {
+			t.Error(seed, broken.law, broken.detail)
+		}
+	}
+}
+
 func TestTheLawsOfValuesCatchPlantedBugs(t *testing.T) {
 	catch(t, playValues,
 		plantedBug{"a write replaces the whole value", hasNoBase, valuesAreRight},
@@ -176,12 +185,15 @@ func (j *valuesJudge) setFacts(change fieldChange, edit *meaning) {
 		return !slices.ContainsFunc(group, func(s *spelling) bool { return piece(change.shown, s) != piece(change.value, s) }) && len(c.spellings) > 1
 	}
 	surely, perhaps := j.involved(c, edit)
+	doc, _ := j.server.Public.Get(edit.version, "c", "r")
+	wasCut := doc[change.name] != change.value // a write that stays whole leaves its very value
 	written := slices.Concat(slices.DeleteFunc(j.groups(change.name, perhaps), isLeft)...)
 	for _, group := range slices.DeleteFunc(j.groups(change.name, surely), isLeft) {
 		isStale := slices.ContainsFunc(group, func(s *spelling) bool { return !slices.Equal(j.allowed(s), []string{piece(change.shown, s)}) })
 		for _, s := range group {
+			isAlone := slices.ContainsFunc(j.groups(change.name, perhaps), func(g []*spelling) bool { return len(g) == 1 && g[0] == s })
 			own := &owner{author: edit.author, at: edit.at, spelling: s, value: piece(change.value, s), version: edit.version, whole: len(group) > 1, doubtful: !slices.Contains(written, s)}
-			j.setFact(own, piece(change.shown, s), isStale, edit)
+			j.setFact(own, piece(change.shown, s), isStale && !(isAlone && wasCut), edit)
 		}
 	}
 }
@@ -189,11 +201,11 @@ func (j *valuesJudge) setFacts(change fieldChange, edit *meaning) {
 // involved returns the version of a write, and those of the standing changes to its field that its author had missed.
 func (j *valuesJudge) involved(c *column, edit *meaning) (surely, perhaps []uint32) {
 	surely, perhaps = []uint32{edit.version}, []uint32{edit.version}
+	linked := j.linked(c)
 	for f, k := range j.facts {
 		isOwn := slices.ContainsFunc(c.spellings, func(s *spelling) bool { return s.fact == f })
-		isTangled := f.tangled && slices.ContainsFunc(c.spellings, func(s *spelling) bool { return s.fact.tangled })
 		for _, o := range k.everyone {
-			if o.at > edit.knew.surely && (isOwn || isTangled) {
+			if o.at > edit.knew.surely && linked[f] {
 				perhaps = append(perhaps, o.version)
 			}
 			if isOwn && o.author != edit.author && o.at > edit.knew.cursor && !o.doubtful && slices.Contains(k.owners, o) {
@@ -202,6 +214,25 @@ func (j *valuesJudge) involved(c *column, edit *meaning) (surely, perhaps []uint
 		}
 	}
 	return surely, perhaps
+}
+
+// linked returns the facts that a chain of lenses ties to those of a field. The server keeps one book for them all.
+func (j *valuesJudge) linked(c *column) map[*fact]bool {
+	facts := map[*fact]bool{}
+	for next := []*column{c}; len(next) > 0; next = next[1:] {
+		for _, s := range next[0].spellings {
+			if facts[s.fact] {
+				continue
+			}
+			facts[s.fact] = true
+			for _, other := range j.fields {
+				if slices.ContainsFunc(other.spellings, func(o *spelling) bool { return o.fact == s.fact }) {
+					next = append(next, other)
+				}
+			}
+		}
+	}
+	return facts
 }
 
 // allowRivals allows an edit that replaces a word which is gone to conflict with the unseen words of those who have cut that word too.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -56,7 +57,7 @@ func TestANewChildIsJudgedByItsParentsSummaryUnlessThatIsDeleted(t *testing.T) {
 	d := newDocket(`collection: photos, on: create, allow: parent.status != null`,
 		`{create: jobs, fields: {status: string, photos: {type: list, of: {url: string}}}}`, `{extract: jobs.photos, into: photos, parent: job}`)
 	d.record.Cells = []lens.Cell{{Set: d.set(1, "status", "open")}}
-	photo := must.Get(d.Resolve(2, []lens.NamedOp{{Op: "create", Collection: "photos", ID: "p", Set: map[string]any{"job": "j"}}}))[0]
+	photo := must.Get(lower.Resolve(d.Translator, 2, []lens.NamedOp{{Op: "create", Collection: "photos", ID: "p", Set: map[string]any{"job": "j"}}}))[0]
 	d.expect(t, photo, "", false)
 	d.record.Cells = append(d.record.Cells, lens.Cell{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.True}})
 	d.expect(t, photo, lens.RuleRefused, true)

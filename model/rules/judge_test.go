@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -20,7 +21,7 @@ func TestAnEditPaysOnlyForValuesThatStillStand(t *testing.T) {
 	must.Do(t, err)
 	translator := must.Get(lens.New(catalog))
 	update := func(notes string) []lens.Op {
-		return must.Get(translator.Resolve(1, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{"notes": notes}}}))
+		return must.Get(lower.Resolve(translator, 1, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{"notes": notes}}}))
 	}
 	record := &lens.Record{Born: 1}
 	write := func(notes string) {
@@ -43,7 +44,7 @@ func TestASummaryFollowsAnOldAppsWriteWithoutTheRecord(t *testing.T) {
 	must.Do(t, err)
 	book, translator := must.Get(rules.After(catalog, entry)), must.Get(lens.New(catalog))
 	update := func(version uint32, field string, to any) []lens.Op {
-		return must.Get(translator.Resolve(version, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{field: to}}}))
+		return must.Get(lower.Resolve(translator, version, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{field: to}}}))
 	}
 	crew, handOver := update(5, "inspectors", []any{"ana", "ben"})[0], update(1, "inspector", "cleo")[0]
 	summary := book.Summarize(crew.Key, &lens.Record{Born: 1, Cells: []lens.Cell{{Set: crew.Writes[0].Set}}})
@@ -65,7 +66,7 @@ func TestAnUpdateWhoseResultDeletesOrRestoresIsJudgedAsThat(t *testing.T) {
 	entry, _, err := migration.Rules(catalog, "rules", []byte(`{version: 1, rules: [{name: fixed, collection: inspections, on: [create, delete], allow: id == "other"}]}`))
 	must.Do(t, err)
 	book := must.Get(rules.After(catalog, entry))
-	ops := must.Get(must.Get(lens.New(catalog)).Resolve(1, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{"notes": "done"}}}))
+	ops := must.Get(lower.Resolve(must.Get(lens.New(catalog)), 1, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "pump", Set: map[string]any{"notes": "done"}}}))
 	deleted := func(is value.Raw) []lens.Cell { return []lens.Cell{{Set: lens.Set{Slot: lens.DeletedSlot, Value: is}}} }
 	for was, becomes := range map[value.Raw]value.Raw{lens.False: lens.True, lens.True: lens.False} {
 		record := &lens.Record{Born: 1, Cells: deleted(was)}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -168,8 +169,8 @@ func (d *Device) Settle(version uint32, record lens.Key, id lens.ConflictID, los
 // Post has the server decide an edit of an HTTP writer with the device's name, who gives no cursor.
 func (d *Device) Post(version uint32, named []lens.NamedOp) (_ wire.Verdict, err error) {
 	e := d.newEdit(version)
-	author := lens.Author{Version: version, Space: d.server.Public, Seed: e.Writer + e.Seq, Program: true}
-	if e.Ops, _, err = d.server.Translator().Lower(&author, named); err != nil {
+	author := lower.Author{Version: version, Space: d.server.Public, Seed: e.Writer + e.Seq, Program: true}
+	if e.Ops, _, err = lower.Edit(d.server.Translator(), &author, named); err != nil {
 		return wire.Verdict{}, err
 	}
 	return d.server.Submit(d.Name, e, ""), nil

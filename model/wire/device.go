@@ -1,6 +1,9 @@
 package wire
 
-import "hash/crc32"
+import (
+	"hash/crc32"
+	"slices"
+)
 
 // Hello is the first frame from a device. Others may follow without waiting for [Welcome].
 type Hello struct {
@@ -133,18 +136,35 @@ func (f *Leave) read(r *Reader)         { f.Space = r.Text() }
 // Push carries the next edits of a device's queue, in order. The server decides a connection's pushes
 // one after another, and answers each with [Verdicts]. If it leaves any run undecided, it ignores every
 // later push until the device sends [Rewind], so no edit is ever decided before an earlier one.
-type Push struct{ Runs []Run }
+type Push struct {
+	Runs []Run
+	// Weave has the edits that follow those, if there are any. A node that lacks [CanWeave] ignores it, and takes the push for
+	// wholly decided. So no push may follow this one until the connection's Welcome has had that bit.
+	Weave Weave
+}
 
 func (*Push) kind() byte { return kindPush }
 
-func (f *Push) append(b []byte) []byte { return AppendList(b, f.Runs, (*Run).Append) }
-
-// read looks at the count first, since a run takes far more memory than bytes.
-func (f *Push) read(r *Reader) {
-	if ahead := *r; ahead.Count() > MaxPushRuns {
-		r.Fail()
+// AllRuns returns the runs as they were packed: its own, and then those of its weave.
+func (f *Push) AllRuns() []Run {
+	if len(f.Weave.Runs) == 0 {
+		return f.Runs
 	}
-	f.Runs = ReadList(r, (*Run).Read)
+	return slices.Concat(f.Runs, f.Weave.Runs)
+}
+
+func (f *Push) append(b []byte) []byte {
+	if b = AppendList(b, f.Runs, (*Run).Append); len(f.Weave.Runs) > 0 {
+		b = f.Weave.append(AppendBool(b, true))
+	}
+	return b
+}
+
+func (f *Push) read(r *Reader) {
+	f.Runs = readAtMost(r, MaxPushRuns, (*Run).Read)
+	if r.More() && r.Uint() == 1 {
+		f.Weave.read(r, MaxPushRuns-len(f.Runs))
+	}
 }
 
 // Rewind says that the next [Push] starts at the front of the device's queue.
@@ -168,10 +188,7 @@ func (f *Kept) append(b []byte) []byte {
 }
 
 func (f *Kept) read(r *Reader) {
-	if ahead := *r; ahead.Count() > MaxKept {
-		r.Fail()
-	}
-	f.Digests = ReadList(r, readNumber)
+	f.Digests = readAtMost(r, MaxKept, readNumber)
 }
 
 // A Run is consecutive edits of one writer, made under one version.

@@ -18,11 +18,14 @@ const CanAskTogether Capabilities = 1
 // CanKeepScopesApart says that a device shows a part of a space only to the user whose part it is. No other device is sent one.
 const CanKeepScopesApart Capabilities = 2
 
+// CanWeave says that a node reads the [Weave] of a push.
+const CanWeave Capabilities = 4
+
 // NodeCapabilities are those of this release's server.
-const NodeCapabilities = CanAskTogether | CanKeepScopesApart
+const NodeCapabilities = CanAskTogether | CanKeepScopesApart | CanWeave
 
 // OurCapabilities are those of this release's Go client.
-const OurCapabilities Capabilities = CanAskTogether | CanKeepScopesApart
+const OurCapabilities Capabilities = CanAskTogether | CanKeepScopesApart | CanWeave
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"
@@ -37,7 +40,7 @@ const (
 	MaxPushEdits          = 8192     // edits in one push
 	MaxRunBytes           = 64 << 10 // the packed bodies of a run that is stored and forwarded as it came, unless it has only one
 	MaxPushes             = 4        // pushes on one connection that have no verdicts yet
-	MaxPushRuns           = 1024     // runs in one push
+	MaxPushRuns           = 1024     // runs and stretches in one push
 	MaxDeviceMessageBytes = 2 << 20  // a WebSocket message or a frame from a device, and a push once it is unpacked
 	MaxServerMessageBytes = 64 << 20 // a WebSocket message or a frame to a device
 	MaxFollows            = 256      // spaces followed on one connection

@@ -27,6 +27,7 @@ func TestBytesHaveNotChanged(t *testing.T) {
 		"edits in columns":   hex.EncodeToString(backlog.Append(nil)),
 		"record body":        hex.EncodeToString(wire.AppendRecord(nil, &record)),
 		"raised record body": hex.EncodeToString(wire.AppendRecord(nil, &lens.Record{Born: 9*lens.MaxOps + 1, FirstBorn: 7 * lens.MaxOps})),
+		"woven push":         hex.EncodeToString(wire.AppendFrame(nil, wovenPush())),
 		"server's change":    hex.EncodeToString(ownChange().AppendFrame(nil)),
 	}
 	for _, frame := range frames {

@@ -22,7 +22,10 @@ import (
 )
 
 // decodedRecords is how many records at least stay decoded once they have been read. At most twice as many do.
-const decodedRecords = 512
+const decodedRecords = 256
+
+// spareCells is how many cells an edit may add to a decoded record before they are all copied.
+const spareCells = 3
 
 // Records is a [replica.Store].
 type Records struct {
@@ -142,7 +145,7 @@ func (s *Records) decode(key lens.Key, body string) *lens.Record {
 		return nil
 	}
 	r := s.scratch
-	r.Cells, r.Conflicts = append(make([]lens.Cell, 0, len(r.Cells)+1), r.Cells...), slices.Clone(s.conflicts[key])
+	r.Cells, r.Conflicts = append(make([]lens.Cell, 0, len(r.Cells)+spareCells), r.Cells...), slices.Clone(s.conflicts[key])
 	return &r
 }
 

@@ -12,24 +12,26 @@ const markdownIn = (dir: string) =>
     .filter((name) => name.endsWith(".md"))
     .map((name) => posix.join(dir, name));
 
-const PAGES = [".", "docs", "spec", "journal", "deploy", "examples/fernhollow"].flatMap(markdownIn);
+const PAGES = [".", "docs", "docs/reference", "lab", "spec", "journal", "deploy", "examples/fernhollow"].flatMap(markdownIn);
 
 const docs = (names: string) => names.split(" ").map((name) => `docs/${name}.md`);
 const SECTIONS = {
   Start: [
     "README.md",
-    ...docs("tutorial comparison"),
+    ...docs("README tutorial comparison"),
     "examples/fernhollow/README.md",
     "CHANGELOG.md",
   ],
-  "Build an app": docs("spaces sign-in sdk go kotlin swift search files networks rules scopes moves http system-of-record office webhooks"),
-  "Change the data's shape": docs("migrations cookbook shipping-migrations"),
+  "Build an app": docs("spaces sign-in sdk go kotlin swift search files networks rules scopes moves system-of-record office webhooks"),
+  "Change the data's shape": docs("migrations shipping-migrations"),
   "Run it": [
-    ...docs("cli cluster operations backups continuous-backup revert upgrading"),
+    ...docs("cluster operations backups continuous-backup revert upgrading"),
     "deploy/README.md",
-    ...docs("console devices erasure security limits"),
+    ...docs("console devices erasure security"),
   ],
-  "Understand it": docs("promises known-issues architecture performance testing fleet"),
+  "Understand it": docs("promises known-issues performance"),
+  Reference: markdownIn("docs/reference"),
+  "The lab": markdownIn("lab"),
 };
 const unlisted = markdownIn("docs").filter(
   (page) => !Object.values(SECTIONS).flat().includes(page),
@@ -73,7 +75,7 @@ export default defineConfig({
   description: "Offline-first sync for data that changes shape",
   base: process.env.SITE_BASE,
   srcDir: ROOT,
-  srcExclude: ["{bin,client,cmd,internal,js,lab,model}/**", "examples/{expo,fernhollow/app}/**"],
+  srcExclude: ["{bin,client,cmd,internal,js,model}/**", "lab/*/**", "examples/{expo,fernhollow/app}/**"],
   outDir: join(ROOT, "bin/site"),
   rewrites: renamed,
   ignoreDeadLinks: "localhostLinks",
@@ -99,7 +101,7 @@ export default defineConfig({
     outline: [2, 3],
     socialLinks: [{ icon: "github", link: REPOSITORY }],
     nav: [
-      { text: "Guide", link: "/docs/tutorial" },
+      { text: "Guide", link: "/docs/" },
       { text: "Specification", link: "/spec/" },
       { text: "Journal", link: "/journal/" },
     ],

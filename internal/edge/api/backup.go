@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -61,7 +62,9 @@ func (s *Server) backupInfo(c *call) error {
 	if err != nil {
 		return err
 	}
-	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
+	catalog := s.Shards.Translator().Catalog()
+	entries := append([]schema.Entry{}, catalog.Entries()...)
+	revoked = revocation.WithFormerScopes(revoked, catalog)
 	return c.reply(model.BackupInfo{
 		Format: format, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
 		FileStore: s.Files.Directory(), LastSetAside: last, Orders: orders,
@@ -209,6 +212,9 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	}
 	if in.RevokeAll {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, by)
+	}
+	if in.RevokeScopes {
+		in.Revoked = revocation.WithAllScopes(in.Revoked, catalog)
 	}
 	if restored.Erasing && !in.Erasing {
 		if err := s.Eraser.Clean(ctx); err != nil {

@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/services/check"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -72,7 +73,9 @@ func (s *Server) evolve(ctx context.Context, by string, command command) (change
 				return entry, false, refused(err)
 			}
 		}
-		entry.Time, entry.By = time.Now().UnixMilli(), by
+		if entry.Time, entry.By = time.Now().UnixMilli(), by; entry.Kind == schema.SetRules {
+			entry.Time = revocation.TimeForRules(s.Revocations.All(), catalog)
+		}
 		return entry, changed, nil
 	})
 	if changed && err == nil {

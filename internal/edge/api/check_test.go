@@ -7,7 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
+	"github.com/shapeshift-sync/shapeshift/internal/services/check"
 )
 
 // Of three shards, only the first has values for the lens.

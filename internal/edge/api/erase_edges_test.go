@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -56,7 +57,7 @@ func TestAChildWhoseIDIsNotTextHoldsUpNoErasure(t *testing.T) {
 	s := start(t)
 	s.write(1, "w", 1, create("x", `{"title": "gone-title."}`))
 	translator := s.node.Shards.Translator()
-	edit := wire.Edit{Ops: must.Get(translator.Resolve(5, decode[[]lens.NamedOp]([]byte("["+photoOf("p", "x", "a")+"]"))))}
+	edit := wire.Edit{Ops: must.Get(lower.Resolve(translator, 5, decode[[]lens.NamedOp]([]byte("["+photoOf("p", "x", "a")+"]"))))}
 	edit.Ops[0].ID = "\xff"
 	run := wire.Run{Space: "north:crew", Writer: 1, Seq: 1, Version: 5, Fingerprint: translator.Catalog().Version(5).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil)))}
 	must.Get(s.node.Shards.Submit(t.Context(), routing.Submission{Author: "tablet", Caller: 5, Runs: []routing.Run{{Run: run}}}))
@@ -217,7 +218,7 @@ func TestAnInvalidEditThatNamesAnErasedRecordIsNotAppliedAgain(t *testing.T) {
 	s.erase("north:crew", "x").has(`{}`)
 	translator := s.node.Shards.Translator()
 	ops := "[" + update("x", `{"notes": "gone-notes."}`) + "," + update("y", `{"notes": "Work"}`) + "]"
-	edit := wire.Edit{Ops: must.Get(translator.Resolve(1, decode[[]lens.NamedOp]([]byte(ops))))}
+	edit := wire.Edit{Ops: must.Get(lower.Resolve(translator, 1, decode[[]lens.NamedOp]([]byte(ops))))}
 	edit.Ops[1].Table = 4500 // which no version has
 	run := wire.Run{Space: "north:crew", Writer: 1, Seq: 1, Version: 1, Fingerprint: translator.Catalog().Version(1).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil)))}
 	must.Get(s.node.Shards.Submit(t.Context(), routing.Submission{Author: "tablet", Caller: 1, Runs: []routing.Run{{Run: run}}}))

@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -238,7 +239,7 @@ func (s *server) device(space string) func(ops ...string) {
 	t, seq := s.node.Shards.Translator(), uint64(0)
 	return func(ops ...string) {
 		seq++
-		edit := wire.Edit{Ops: must.Get(t.Resolve(1, decode[[]lens.NamedOp]([]byte("["+strings.Join(ops, ",")+"]"))))}
+		edit := wire.Edit{Ops: must.Get(lower.Resolve(t, 1, decode[[]lens.NamedOp]([]byte("["+strings.Join(ops, ",")+"]"))))}
 		run := wire.Run{Space: space, Writer: 1, Seq: seq, Version: 1, Fingerprint: t.Catalog().Version(1).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil)))}
 		must.Get(s.node.Shards.Submit(s.t.Context(), routing.Submission{Subject: "cleo", Author: "tablet", Caller: 1, Runs: []routing.Run{{Run: run}}}))
 	}

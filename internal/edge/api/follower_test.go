@@ -27,7 +27,7 @@ import (
 
 var followerSeed = flag.Uint64("follower-seed", 1, "the seed of the edits that followers of changes are tried on")
 
-// A follower keeps a copy of one space at one version, as docs/http.md says to.
+// A follower keeps a copy of one space at one version, as docs/reference/http.md says to.
 type follower struct {
 	*server
 	space   string
@@ -102,6 +102,11 @@ func (f *follower) begin() *follower {
 // agrees applies the changes so far, and checks the copy against a view of the records.
 func (f *follower) agrees(view map[lens.Place]flatRecord, who string) {
 	f.t.Helper()
+	f.catchUp()
+	f.equals(view, who)
+}
+
+func (f *follower) catchUp() {
 	path := fmt.Sprintf("/v1/spaces/%s/changes?version=%d&follow=false&after=%s", f.space, f.version, f.cursor)
 	f.last = must.Get(io.ReadAll(must.Get(f.client().Do(f.t.Context(), "GET", path, nil)).Body))
 	for line := range bytes.Lines(f.last) {
@@ -122,6 +127,10 @@ func (f *follower) agrees(view map[lens.Place]flatRecord, who string) {
 		}
 		f.cursor = change.Cursor.String()
 	}
+}
+
+func (f *follower) equals(view map[lens.Place]flatRecord, who string) {
+	f.t.Helper()
 	for _, place := range slices.Concat(slices.Collect(maps.Keys(view)), slices.Collect(maps.Keys(f.copy))) {
 		if !reflect.DeepEqual(f.copy[place], view[place]) {
 			f.t.Fatalf("%s, at version %d of %s, has %v as\n%#v, and it reads\n%#v, after\n%s",
@@ -153,12 +162,31 @@ func (tr *trial) restart() {
 func (tr *trial) check(last bool) {
 	tr.t.Helper()
 	for i, f := range tr.keen {
-		view := f.view()
-		if f.agrees(view, "a follower that keeps up"); last || tr.dice(8) == 0 {
-			tr.lagging[i].agrees(view, "a follower that lags")
+		followers := map[string]*follower{"a follower that keeps up": f}
+		if last || tr.dice(8) == 0 {
+			followers["a follower that lags"] = tr.lagging[i]
 		}
 		if last {
-			tr.follower(tr.space, f.version).agrees(view, "a follower that starts from the beginning")
+			followers["a follower that starts from the beginning"] = tr.follower(tr.space, f.version)
+		}
+		view := tr.level(f, followers)
+		for who, each := range followers {
+			each.equals(view, who)
+		}
+	}
+}
+
+// level brings followers to the end of the log, and returns the records as a reader finds them at that same position.
+// The repairs that follow an amendment can be logged at any moment.
+func (tr *trial) level(reader *follower, followers map[string]*follower) map[lens.Place]flatRecord {
+	head := func() uint64 { return decode[model.Log](tr.get("/v1/spaces/" + tr.space + "/log").body).Head }
+	for {
+		before, view := head(), reader.view()
+		for _, f := range followers {
+			f.catchUp()
+		}
+		if head() == before {
+			return view
 		}
 	}
 }

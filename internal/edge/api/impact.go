@@ -7,7 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
+	"github.com/shapeshift-sync/shapeshift/internal/services/check"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/schema"

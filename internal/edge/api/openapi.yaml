@@ -1266,6 +1266,7 @@ paths:
                 orders: *orders
                 refill: { type: boolean, description: Only open the shards that an unsafe recovery had left without the backup. }
                 revokeAll: { type: boolean, description: Revoke every token that has been issued so far but the caller's. }
+                revokeScopes: { type: boolean, description: Serve no part of a space until rules are published again. }
                 erasing: { type: boolean, description: Keep devices and programs waiting until this is sent again without it. }
       responses: *restored
 

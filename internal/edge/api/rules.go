@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
+	"github.com/shapeshift-sync/shapeshift/internal/services/lasting"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -54,6 +56,9 @@ func (s *Server) rules(c *call) error {
 		out.Scopes = append(out.Scopes, catalog.Version(out.Version).TableBySlot(scope.Table).Name)
 	}
 	out.ScopeNotes = slices.Concat(book.Scopes.Misfits(), book.Scopes.Notes())
+	if revocation.CoversScopes(s.Revocations.All(), catalog) {
+		out.ScopeNotes = slices.Insert(out.ScopeNotes, 0, lasting.ErrScopesRevoked.Error())
+	}
 	answered := survey(c.ctx, s, reads.CountHeld, countedHeld, func(held map[string]int) {
 		total := 0
 		for _, count := range held {
@@ -90,8 +95,10 @@ func (s *Server) publishRules(c *call) error {
 	if err := c.decode(&in); err != nil {
 		return err
 	}
-	changed, err := s.evolve(c.ctx, c.grant.Subject, compileRules(in.File))
+	changed, err := s.evolve(c.ctx, c.grant.Subject, s.confirming(compileRules(in.File), in.File))
 	if err != nil {
+		return err
+	} else if err := s.Lasting.NoteScopes(c.ctx); err != nil {
 		return err
 	}
 	result := model.Result{Version: s.Shards.Translator().Catalog().Rules().Version, Changed: changed, Note: "rules published"}

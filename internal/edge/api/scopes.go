@@ -1,11 +1,15 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/services/lasting"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -17,6 +21,27 @@ func (s *Server) mayPublishScopes(entry *schema.Entry) error {
 		return nil
 	}
 	return s.Cluster.Require(cluster.Scopes)
+}
+
+// confirming returns a command that publishes even the present rules again, if a restore or a recovery has revoked their scopes.
+func (s *Server) confirming(publish command, file model.File) command {
+	return func(catalog *schema.Catalog) (schema.Entry, bool, error) {
+		entry, changed, err := publish(catalog)
+		if changed || err != nil || !revocation.CoversScopes(s.Revocations.All(), catalog) {
+			return entry, changed, err
+		}
+		same := catalog.Rules()
+		return schema.Entry{Revision: catalog.Revision() + 1, Kind: schema.SetRules, Number: same.Version, Rules: same, Source: file.Source}, true, nil
+	}
+}
+
+// mayReadParts returns the problem for a token with a part, if no part may be read.
+func (s *Server) mayReadParts(ctx context.Context) error {
+	err := s.Lasting.CheckScopes(ctx)
+	if errors.Is(err, lasting.ErrScopesRevoked) {
+		return model.Forbidden.With("%v", err)
+	}
+	return err
 }
 
 // scopeNotes returns what the author of a catalog's scopes should know, after some more entries.
@@ -55,6 +80,8 @@ func (s *Server) why(c *call) error {
 		return c.reply(model.Why{Holds: true, MayLookUp: true, Reasons: []string{"the token may read the whole space"}, Hidden: []string{}})
 	case !grant.CanFollow(q.Space):
 		return c.reply(model.Why{Reasons: []string{"the token lists neither the space nor a part of it"}, Hidden: []string{}})
+	case revocation.CoversScopes(s.Revocations.All(), s.Shards.Translator().Catalog()):
+		return c.reply(model.Why{Reasons: []string{lasting.ErrScopesRevoked.Error()}, Hidden: []string{}})
 	}
 	q.Claims = []byte(grant.Claims)
 	answer, err := askSpace(s, c, reads.Why, q)

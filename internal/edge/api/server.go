@@ -1,5 +1,5 @@
 // Package api is the HTTP API, for back offices, for languages with no SDK and for operators.
-// openapi.yaml describes it, and docs/http.md explains it.
+// openapi.yaml describes it, and docs/reference/http.md explains it.
 //
 // Any node answers. The package holds no data: it turns a request into a submission or a read,
 // which package routing takes to a replica. So it has three kinds of answer, and never confuses them:
@@ -36,10 +36,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/pieces"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/lasting"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/services/erasure"
+	"github.com/shapeshift-sync/shapeshift/internal/services/lasting"
+	"github.com/shapeshift-sync/shapeshift/internal/services/repair"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"

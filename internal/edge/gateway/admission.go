@@ -26,8 +26,11 @@ const (
 	middlingEdits = 1024
 
 	// What one node has in flight to one shard. The limits are by shard so that one which has
-	// stalled, or is hot, holds up nobody else.
-	backlogsPerShard    = 2
+	// stalled, or is hot, holds up nobody else. A shard's devices all come by its leader, so that node must be able to keep it busy alone.
+	backlogsPerShardAndCore = 2
+	leastBacklogsPerShard   = 6
+	// backlogsPerSpace lets one push compute while another commits. Any more would only wait for their space, and keep its neighbours out.
+	backlogsPerSpace    = 2
 	latePerShard        = 16 // backlogs to records that have moved
 	pullsPerShard       = 16
 	livePerShardAndCore = 512
@@ -87,12 +90,16 @@ func (l *lanes) timed(ctx context.Context, work func(context.Context) error) (ha
 	return err != nil && ctx.Err() == context.DeadlineExceeded, err
 }
 
+func newBacklogLane() *lane {
+	return newLane(max(backlogsPerShardAndCore*runtime.GOMAXPROCS(0), leastBacklogsPerShard), backlogsPerSpace)
+}
+
 func (a *admission) lanesOf(shard uint32) *lanes {
 	l, ok := a.lanes.Load(shard)
 	if !ok {
 		l, _ = a.lanes.LoadOrStore(shard, &lanes{
-			newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(backlogsPerShard),
-			newLane(latePerShard), newLane(pullsPerShard),
+			newBacklogLane(), newBacklogLane(), newBacklogLane(), newBacklogLane(),
+			newLane(latePerShard, latePerShard), newLane(pullsPerShard, pullsPerShard),
 			rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)}, rota{free: livePerShardAndCore * runtime.GOMAXPROCS(0)},
 			silence{}, atomic.Uint64{},
 		})
@@ -238,42 +245,4 @@ func (p *pageLine) timeLeft(began time.Time) time.Duration {
 		}
 	}
 	return 0
-}
-
-// A lane is the queue of work for one shard. Groups take turns in it, and so do the spaces of each group, so that a
-// busy group or space mostly delays only itself. Waiting work has no deadline as long as the queue is moving.
-//
-// If the wait counted towards a deadline, then in a long queue all work would begin just before it timed out. The
-// shard would do the work, nobody would take the answer, and the device would send it again.
-type lane struct {
-	places rota
-
-	mu     sync.Mutex
-	moving context.Context // ends, and is replaced, when the shard does not answer in time
-	stall  context.CancelFunc
-}
-
-func newLane(places int) *lane {
-	l := &lane{places: rota{free: places}}
-	l.moving, l.stall = context.WithCancel(context.Background())
-	return l
-}
-
-// inTurn runs f once it has a place.
-func (l *lane) inTurn(ctx context.Context, space string, f func() error) error {
-	l.mu.Lock()
-	moving := l.moving
-	l.mu.Unlock()
-	if err := l.places.take(ctx, moving, wire.Group(space), space); err != nil {
-		return err
-	}
-	defer l.places.release()
-	return f()
-}
-
-func (l *lane) dismiss() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.stall()
-	l.moving, l.stall = context.WithCancel(context.Background())
 }

@@ -130,6 +130,7 @@ func (c *conn) evolveLocked() {
 	}
 	c.revision = catalog.Revision()
 	c.pullParts()
+	c.retryParts()
 }
 
 // catalogFrames are the catalog's entries as devices get them, each encoded once.

@@ -131,6 +131,14 @@ func (c *conn) nextDeparture(frames string) (d departure, start, end int, ok boo
 
 // exposeDepartures replaces each segment that has such a departure with its changes after a cursor. The caller holds c.mu.
 func (c *conn) exposeDepartures(frames string, cursor uint64) string {
+	return expose(frames, cursor, func(changes string) bool {
+		_, _, _, ok := c.nextDeparture(changes)
+		return ok
+	})
+}
+
+// expose replaces each segment whose changes after a cursor are wanted with those changes.
+func expose(frames string, cursor uint64, isWanted func(changes string) bool) string {
 	var exposed strings.Builder
 	for rest := frames; rest != ""; {
 		frame, after, err := wire.NextFrame(rest)
@@ -141,7 +149,7 @@ func (c *conn) exposeDepartures(frames string, cursor uint64) string {
 		if segment, isSegment := frame.(*wire.Segment); isSegment {
 			changes, _ := segment.Frames.Unpack(wire.MaxUnpackedBytes)
 			changes = changesAfter(changes, cursor)
-			if _, _, _, ok := c.nextDeparture(changes); ok {
+			if isWanted(changes) {
 				encoded = changes
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -37,7 +38,7 @@ func startHandover(t *testing.T, more string) (s server, sue, ana *device) {
 }
 
 func updateOf(set map[string]any) wire.Edit {
-	return wire.Edit{Ops: must.Get(apps.Resolve(1, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "a", Set: set}}))}
+	return wire.Edit{Ops: must.Get(lower.Resolve(apps, 1, []lens.NamedOp{{Op: "update", Collection: "inspections", ID: "a", Set: set}}))}
 }
 
 func TestAClockThatIsAheadGivesAFormerHolderNoMoreTime(t *testing.T) {

@@ -93,6 +93,8 @@ func (c *conn) greet(hello *wire.Hello) error {
 	c.advise(g.quiet(0), g.spread())
 	if c.evolveLocked(); g.Cluster.IsStarved() {
 		c.leaveStarved(g.leaderURL)
+	} else {
+		c.leaveIfRidOfHome()
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ const (
 	quietTime = 3 * time.Second
 )
 
-// thrift returns a factor from 1 to 2. It divides a pacer's rate, and multiplies maxLinger. A little pressure is usual, and
+// thrift returns a factor from 1 to 2. It multiplies maxLinger, and its square divides a pacer's rate. A little pressure is usual, and
 // costs little freshness.
 func thrift(load upkeep.Load) float64 {
 	if load.Storm {
@@ -118,7 +118,7 @@ func (p *pacer) run(ctx context.Context) {
 // round appends the connections whose turns have come, and reports whether any others still wait.
 func (p *pacer) round(due []*conn, now time.Time) (_ []*conn, isHolding bool) {
 	factor := thrift(p.load())
-	p.writes.SetLimitAt(now, p.rate/rate.Limit(factor))
+	p.writes.SetLimitAt(now, p.rate/rate.Limit(factor*factor))
 	allowed, overdue := int(p.writes.TokensAt(now)), now.Add(-time.Duration(factor*float64(maxLinger)))
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -103,7 +103,7 @@ func TestInAStormOrUnderPressureChangesGatherForLonger(t *testing.T) {
 			time.Sleep(wait - wait/4 - time.Nanosecond)
 			early := inTurn + len(turns(p))
 			time.Sleep(time.Nanosecond)
-			if late := turns(p); inTurn != 25 || early > 75 || !slices.Equal(late, waiting[early:]) {
+			if late := turns(p); inTurn != int(25/factor) || early > inTurn+50 || !slices.Equal(late, waiting[early:]) {
 				t.Errorf("with %+v, %d had turns in a quarter of %v, %d in all of it, and %d at its end", load, inTurn, wait, early, len(late))
 			}
 		})

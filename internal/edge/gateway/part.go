@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/services/lasting"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -23,18 +25,47 @@ type part struct {
 // mayFollow reports whether a device may follow a space, and tells it why if it may not.
 //
 // An SDK from before scopes has one copy of a space for all the users of a device, and would show one user's part to the next.
-func (c *conn) mayFollow(grant *auth.Grant, space string) bool {
+func (c *conn) mayFollow(grant *auth.Grant, space string) (bool, error) {
 	switch {
 	case !c.audit(grant, "follow", space, grant.CanFollow(space)):
 		c.deny(space)
-	case grant.ReadsPart(space) && c.hello.Can&wire.CanKeepScopesApart == 0:
-		reason := fmt.Sprintf("this token holds only a part of %s, and this SDK cannot keep the parts of different users apart: upgrade it", space)
-		c.denial.Store(new(refusalNow("forbidden", reason)))
-		c.denyBecause(space, reason)
+	case !grant.ReadsPart(space):
+		return true, nil
+	case c.hello.Can&wire.CanKeepScopesApart == 0:
+		c.denyPart(space, fmt.Sprintf("this token holds only a part of %s, and this SDK cannot keep the parts of different users apart: upgrade it", space))
 	default:
-		return true
+		return c.checkScopes(space)
 	}
-	return false
+	return false, nil
+}
+
+func (c *conn) denyPart(space, reason string) {
+	c.denial.Store(new(refusalNow("forbidden", reason)))
+	c.denyBecause(space, reason)
+}
+
+// checkScopes denies a part of a space while the scopes are revoked.
+func (c *conn) checkScopes(space string) (mayFollow bool, _ error) {
+	revision := c.gateway.Shards.Revision()
+	err := c.gateway.CheckScopes(c.ctx)
+	if err == nil {
+		return true, nil
+	} else if !errors.Is(err, lasting.ErrScopesRevoked) {
+		return false, busy("the scopes cannot be read just now")
+	}
+	c.denyPart(space, err.Error())
+	c.locked(func() {
+		c.partsDeniedAt = revision
+		c.retryParts()
+	})
+	return false, nil
+}
+
+// retryParts has a device connect again if the catalog has changed since it was denied a part for want of scopes. The caller holds c.mu.
+func (c *conn) retryParts() {
+	if c.partsDeniedAt != 0 && c.partsDeniedAt < c.revision {
+		c.closeLocked(elsewhere("the scopes may have been published again"))
+	}
 }
 
 // subscribe has a new feed hear of its space's changes. time is the one that the device has with its cursor.

@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -152,7 +153,7 @@ func TestFollowersGetTheBytesThatWerePushedAndTheWriterGetsAnEcho(t *testing.T) 
 		return d
 	}
 	missing := lens.NamedOp{Op: "update", Collection: "inspections", ID: "missing", Set: map[string]any{"title": "t"}}
-	sent := backlogRun(crew, 1, 300, string((&wire.Edit{Ops: must.Get(apps.Resolve(1, []lens.NamedOp{missing}))}).Append(nil)))
+	sent := backlogRun(crew, 1, 300, string((&wire.Edit{Ops: must.Get(lower.Resolve(apps, 1, []lens.NamedOp{missing}))}).Append(nil)))
 	writer, colleague, clone := follow("ana:north"), follow("bo:north"), follow("ana:north")
 	returning := follow("ana:north", &wire.Kept{Digests: []uint64{sent.Digest()}})
 	writer.send(pushOf(sent))
@@ -383,5 +384,34 @@ func TestAPushThatFailedIsLookedUpWhenItComesAgain(t *testing.T) {
 	d.send(&wire.Rewind{}, push)
 	if again := await[*wire.Verdicts](d); first.Wait == 0 || again.Wait != 0 || len(again.Outcomes) != 1 {
 		t.Errorf("it got %+v, and then %+v, which should be only the receipts", first, again)
+	}
+}
+
+// Such a push is not looked up first, so its leader must know the repeat.
+func TestARepeatThatIsAnOldConnectionsFirstPushIsNotAppliedAgain(t *testing.T) {
+	t.Parallel()
+	s, sent := startNodes(t, 1, nil)[0], backlogRun(crew, 1, 2)
+	old := s.dial(t, hello("ana:north", 1))
+	await[*wire.Welcome](old)
+	s.Gateway.AgeConnections()
+	first := s.dial(t, hello("ana:north", 1)).push(sent)
+	if again := old.push(sent); !reflect.DeepEqual(again, first) || s.head(t, crew) != 2 {
+		t.Errorf("it got %+v, and then %+v, and the log has %d edits", first, again, s.head(t, crew))
+	}
+}
+
+func TestPushesBehindOneThatWaitsForABeatKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	d := s.dial(t, hello("ana:north", 1))
+	await[*wire.Welcome](d)
+	for seq := uint64(1); seq < 100; seq += 52 {
+		s.Gateway.FeignWorkingDay()
+		d.send(pushOf(backlogRun(crew, seq, 1)), pushOf(backlogRun(crew, seq+1, 50)), pushOf(backlogRun(crew, seq+51, 1)))
+		for _, next := range []uint64{seq + 1, seq + 51, seq + 52} {
+			if got := await[*wire.Verdicts](d).Outcomes[0]; got.Status != wire.Decided || got.Next != next {
+				t.Fatalf("got %+v, want the edits before %d decided", got, next)
+			}
+		}
 	}
 }

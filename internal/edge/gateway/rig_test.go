@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -105,8 +106,8 @@ func (d *device) send(frames ...wire.Frame) {
 	for _, frame := range frames {
 		message = wire.AppendFrame(message, frame)
 		if push, ok := frame.(*wire.Push); ok {
-			for i := range push.Runs {
-				d.inbox.Keep(&push.Runs[i])
+			for _, run := range push.AllRuns() {
+				d.inbox.Keep(&run)
 			}
 		}
 	}
@@ -241,5 +242,5 @@ func create(id string, title any) string { return bodyOf("create", id, title) }
 
 func bodyOf(kind, id string, title any) string {
 	op := lens.NamedOp{Op: kind, Collection: "inspections", ID: id, Set: map[string]any{"title": title}}
-	return string((&wire.Edit{Ops: must.Get(apps.Resolve(1, []lens.NamedOp{op}))}).Append(nil))
+	return string((&wire.Edit{Ops: must.Get(lower.Resolve(apps, 1, []lens.NamedOp{op}))}).Append(nil))
 }

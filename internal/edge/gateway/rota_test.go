@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 )
@@ -14,7 +15,7 @@ type queue struct {
 	served []string
 }
 
-func newQueue(t *testing.T) *queue { return &queue{t: t, lane: newLane(0)} }
+func newQueue(t *testing.T) *queue { return &queue{t: t, lane: newLane(0, pullsPerShard)} }
 
 // add queues work for each name, which is a space and perhaps "#" and a label.
 func (q *queue) add(ctx context.Context, names ...string) {
@@ -84,6 +85,34 @@ func TestAPlaceGivenToADeviceAsItLeavesIsNotLost(t *testing.T) {
 			if synctest.Wait(); r.free != 1 {
 				t.Fatalf("%d places are free", r.free)
 			}
+		}
+	})
+}
+
+func TestASlowSpaceLeavesPlacesForItsNeighbours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, release := newBacklogLane(), make(chan struct{})
+		var hot, calm atomic.Int32
+		push := func(space string, begun *atomic.Int32) {
+			go l.inTurn(t.Context(), space, func() error {
+				begun.Add(1)
+				<-release
+				return nil
+			})
+			synctest.Wait()
+		}
+		for range 200 {
+			push("n:hot", &hot)
+		}
+		for _, space := range []string{"n:a", "n:b", "s:a", "s:b"} {
+			push(space, &calm)
+		}
+		if hot.Load() != backlogsPerSpace || calm.Load() != 4 {
+			t.Errorf("%d pushes of the slow space have begun, and %d of its 4 neighbours", hot.Load(), calm.Load())
+		}
+		close(release)
+		if synctest.Wait(); hot.Load() != 200 || len(l.shares) != 0 {
+			t.Errorf("%d of 200 pushes have run, and %d spaces are remembered", hot.Load(), len(l.shares))
 		}
 	})
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -63,6 +64,41 @@ func (c *conn) shed(s *shedder, now time.Time, leaderURL func(shard uint32) stri
 		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: reason, URL: leaderURL(c.home)})
 	} else {
 		c.closeLocked(&wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(drainWait)})
+	}
+}
+
+// sentOnFor is how often a node forgets which devices it has sent on at their Hello.
+const sentOnFor = time.Minute
+
+// sentOn has the devices that have lately been sent on at their Hello. One that comes back may be unable to reach its leader, and the
+// Go client then offers to move again, so it must be served here (P14). It is safe for concurrent use, and its zero value is ready.
+type sentOn struct {
+	mu      sync.Mutex
+	since   time.Time
+	devices map[sender]bool
+}
+
+// add notes a device, and reports whether it is new and there was room for it.
+func (s *sentOn) add(device sender, most int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.since) > sentOnFor {
+		s.since, s.devices = time.Now(), map[sender]bool{}
+	}
+	if s.devices[device] || len(s.devices) >= most {
+		return false
+	}
+	s.devices[device] = true
+	return true
+}
+
+// leaveIfRidOfHome sends a device that has just said Hello after a shard which this node has had to give up. Later it would lose
+// its place in the queue, and its push would be decided twice. The caller holds c.mu.
+func (c *conn) leaveIfRidOfHome() {
+	if g := c.gateway; c.offered && g.Cluster.IsRidOf(c.home) {
+		if url := g.leaderURL(c.home); url != "" && g.sentOn.add(sender{c.out.Subject, c.hello.Author}, g.MaxConnections) {
+			c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: "this node has had to give up this device's shard", URL: url})
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -113,7 +114,7 @@ func TestALateBacklogIsListedForReview(t *testing.T) {
 	epoch := nodes[0].Cluster.Identity().Epoch
 	depth := func(seen uint64) string {
 		op := lens.NamedOp{Op: "update", Collection: "inspections", ID: "a", Set: map[string]any{"depth_m": 2.0}}
-		ops := must.Get(apps.Resolve(6, []lens.NamedOp{op}))
+		ops := must.Get(lower.Resolve(apps, 6, []lens.NamedOp{op}))
 		ops[0].Seen.Cursor = lens.Cursor{Epoch: epoch, Position: seen}
 		return string((&wire.Edit{Ops: ops}).Append(nil))
 	}

@@ -2,12 +2,14 @@ package gateway_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -74,6 +76,37 @@ func TestADeviceThatCameDuringAnElectionGoesToTheWinner(t *testing.T) {
 	if closed := await[*wire.Close](devices[1-winner]); closed.URL != survivors[winner].URL || !survivors[winner].Cluster.Leads(leader.Shards.Of(crew)) {
 		t.Errorf("closed with %v", closed)
 	}
+}
+
+func TestASlowNodeSendsADeviceToItsLeaderBeforeItTakesAPush(t *testing.T) {
+	t.Parallel()
+	var hasSlow atomic.Bool
+	servers := startNodes(t, 3, func(config *node.Config) {
+		var times cluster.CoreTimes
+		isSlow := !hasSlow.Swap(true)
+		config.Steer, config.Cluster.Cores = gateway.SteerAll, func() cluster.CoreTimes {
+			if times.Busy, times.Idle = times.Busy+1, times.Idle+4; isSlow {
+				times.Stolen += 20
+			}
+			return times
+		}
+	})
+	shard, slow := servers[0].Shards.Of(crew), -1
+	for ; slow < 0; time.Sleep(10 * time.Millisecond) {
+		slow = slices.IndexFunc(servers, func(s server) bool {
+			leader, _ := s.Cluster.Route(shard)
+			return s.Cluster.IsRidOf(shard) && leader != "" && leader != s.Cluster.Self().Address
+		})
+	}
+	greeting := hello("ana:north", 1)
+	greeting.Home = crew
+	closed := await[*wire.Close](servers[slow].dial(t, greeting, pushOf(backlogRun(crew, 1, 50))))
+	if closed.Cause != wire.Moved || closed.URL == "" || closed.URL == servers[slow].URL || servers[slow].head(t, crew) != 0 {
+		t.Errorf("closed with %v, and the space's log is at %d", closed, servers[slow].head(t, crew))
+	}
+
+	// It could not reach that node, and is back. If it were sent on each time, it would never have a verdict (P14).
+	await[*wire.Verdicts](servers[slow].dial(t, greeting, pushOf(backlogRun(crew, 1, 50))))
 }
 
 func awaitSettled(t *testing.T, s server) {

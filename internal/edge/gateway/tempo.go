@@ -9,16 +9,16 @@ const (
 	briskPushes = 4
 )
 
-// A tempo tells a person at work from a device that sends each push once it has the last one's verdicts. A crowded node lets the
+// A tempo tells a person at work from a device that sends each push once it has the last one's verdicts. A busy node lets the
 // person's edits wait for others. For the device, those waits would add up. A connection begins brisk, since it may end a time offline.
 type tempo struct {
-	answered time.Time // when the last push was, or zero
+	answered time.Time // when the last push was, or else when the connection began
 	lacking  int       // how many more prompt pushes would make it brisk
 }
 
 // notePush reports whether the device is in a hurry.
 func (t *tempo) notePush(arrived time.Time) (isBrisk bool) {
-	if t.answered.IsZero() || arrived.Sub(t.answered) <= briskGap {
+	if arrived.Sub(t.answered) <= briskGap {
 		t.lacking = max(t.lacking-1, 0)
 	} else {
 		t.lacking = briskPushes

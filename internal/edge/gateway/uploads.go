@@ -277,7 +277,7 @@ func (c *conn) part(data string) error {
 // abandonUpload puts a failure in the place of the push, so that it is answered in its turn.
 func (c *conn) abandonUpload(why error) error {
 	c.endUpload()
-	return c.queuePush(&push{trouble: fmt.Errorf("%w: %w", errPartsLost, why)})
+	return c.queuePush(&push{trouble: fmt.Errorf("%w: %w", errPartsLost, why)}, nil)
 }
 
 func (c *conn) endUpload() {

@@ -25,6 +25,10 @@ const (
 	stopTimeout  = time.Second
 	maxWaiting   = 200_000 // sightings for all homes, each of which drops those of other devices once it has its share
 
+	// Each batch costs a call and a commit, however few it has. Where nodes and homes are many, nearly every sighting would be a batch.
+	// So after a burst a node sends only so many a second, to the homes in turn. journal/beats.md has the figures.
+	batchesPerSecond, batchBurst = 64, 2 * census.MaxHomes
+
 	// A node takes only so many sightings of tokens that failed their check, since anybody can send those. A real device tries again.
 	unverifiedPerSecond = 50
 	unverifiedBurst     = 500
@@ -41,12 +45,13 @@ type Recorder struct {
 	cluster Cluster
 	store   Store
 
-	unverified *rate.Limiter
+	unverified, batches *rate.Limiter
 
 	sending [census.MaxHomes]sync.Mutex // held while a batch is on its way
 
 	mu      sync.Mutex
 	waiting [census.MaxHomes]map[device]census.Sighting
+	next    uint32 // the home whose turn it is
 }
 
 type device struct {
@@ -57,6 +62,7 @@ type device struct {
 // New returns a recorder. It needs [Recorder.Run].
 func New(cluster Cluster, store Store) *Recorder {
 	r := &Recorder{cluster: cluster, store: store, unverified: rate.NewLimiter(unverifiedPerSecond, unverifiedBurst)}
+	r.batches = rate.NewLimiter(batchesPerSecond, batchBurst)
 	for home := range r.waiting {
 		r.waiting[home] = map[device]census.Sighting{}
 	}
@@ -95,26 +101,32 @@ func (r *Recorder) Run(ctx context.Context) {
 	var flushers sync.WaitGroup
 	var flushing [census.MaxHomes]atomic.Bool
 	homes := r.homes()
-	flushAll := func(ctx context.Context) {
+	flushAll := func(ctx context.Context, mayGo func() bool) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for home := range homes {
-			if len(r.waiting[home]) > 0 && !flushing[home].Swap(true) {
+		for range homes {
+			home := r.next
+			if len(r.waiting[home]) > 0 && !flushing[home].Load() {
+				if !mayGo() {
+					return
+				}
+				flushing[home].Store(true)
 				flushers.Go(func() {
 					defer flushing[home].Store(false)
 					for r.flush(ctx, home) {
 					}
 				})
 			}
+			r.next = (home + 1) % homes
 		}
 	}
 	for pause.For(ctx, flushEvery) {
-		flushAll(ctx)
+		flushAll(ctx, r.batches.Allow)
 	}
 	flushers.Wait()
 	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
 	defer cancel()
-	flushAll(stopping)
+	flushAll(stopping, func() bool { return true })
 	flushers.Wait()
 }
 

@@ -78,10 +78,16 @@ func Stored(dir string) (known auth.Cutoffs, _ error) {
 func (l *List) Learn(ctx context.Context, epoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	_, err := l.read(ctx, l.node.Recall)
+	err := l.Recall(ctx)
 	if err == nil {
 		l.learned.Store(epoch)
 	}
+	return err
+}
+
+// Recall reads what the directory's list has gained, without waiting for the next poll.
+func (l *List) Recall(ctx context.Context) error {
+	_, err := l.read(ctx, l.node.Recall)
 	return err
 }
 

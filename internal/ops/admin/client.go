@@ -154,7 +154,11 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 		problem.Detail += ": raise the proxy's limit on bodies, such as nginx's client_max_body_size"
 	}
 	// What is not a problem document, such as a proxy's page, leaves the words above.
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
+	page, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
+	if problem.Status == http.StatusBadRequest && request.URL.Scheme == "http" && bytes.Contains(page, []byte("HTTPS")) {
+		problem.Detail += ": it wants TLS, so begin its URL with https://"
+	}
+	_ = json.NewDecoder(bytes.NewReader(page)).Decode(problem)
 	return response, problem
 }
 

@@ -27,6 +27,13 @@ func (b *Backup) RevokesAll() bool {
 	return !b.KeepTokens && !b.HasAllRevoked
 }
 
+// RevokesScopes reports whether a restored cluster serves no part of a space until rules are published,
+// because the scopes have changed since the backup, or may have.
+func (b *Backup) RevokesScopes() bool {
+	catalog, err := schema.Replay(b.Catalog)
+	return err == nil && (revocation.CoversScopes(b.Revoked, catalog) || catalog.Rules().HasScopes() && !b.HasAllRevoked)
+}
+
 func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) (Lists, error) {
 	erased, err := erasuresOf(ctx, client)
 	return Lists{Revoked: info.Revoked, Erased: erased, LastSetAside: info.LastSetAside, Orders: info.Orders}, err

@@ -18,7 +18,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade"
+	"github.com/shapeshift-sync/shapeshift/release01/upgrade"
 )
 
 // progressEvery is how often a backup or a restore says how far it has got.
@@ -100,7 +100,10 @@ undo those edits, give --set-aside.
 Tokens stay revoked, and records and fields stay erased, if the backup knows of that, or any other
 backup or "erase list" beside it, or the old cluster's file store, or whatever --since names. If only
 backups are left, later erasures are undone, so at a terminal the command asks first. It then also
-revokes every token but yours, unless you give --keep-tokens.`,
+revokes every token but yours, unless you give --keep-tokens.
+
+Unless those sources show that the scopes have not changed since the backup, no part of a space is
+served until you publish the rules again.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			b, discard, err := openBackupAt(cmd, args[0], at)
@@ -147,6 +150,10 @@ revokes every token but yours, unless you give --keep-tokens.`,
 				return errors.Join(err, unrepaired)
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), fateOfTokens(b))
+			if b.RevokesScopes() {
+				fmt.Fprintln(cmd.ErrOrStderr(), "The scopes may have changed since the backup, so tokens that hold a part of a space can read nothing until you run\n"+
+					"`shapeshift rules publish` with your latest rules, even if those are the same. Their edits are still taken.")
+			}
 			fmt.Fprintln(cmd.ErrOrStderr(), fateOfLaterWork(b))
 			return errors.Join(printBackup(&r, cmd.OutOrStdout(), "Restored", b), unrepaired)
 		}),

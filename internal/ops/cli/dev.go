@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/console"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/drafts"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/services/check"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )

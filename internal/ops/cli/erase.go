@@ -15,7 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
+	"github.com/shapeshift-sync/shapeshift/internal/services/erasure"
 )
 
 func newEraseCommand() *cobra.Command {

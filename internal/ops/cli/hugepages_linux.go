@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
-// A busy node touches memory all over its heap, and with pages of 4 KiB nearly every touch misses the processor's table of them.
+// A busy node touches memory all over its heap and its code, and with pages of 4 KiB nearly every touch misses the processor's table of them.
 // To have the kernel give it huge pages from the start would make each first touch clear 2 MiB, while edits wait. So the node has
 // the kernel join pages that are in use already, in the background. That takes no more memory. journal/fixed-costs.md has the measurements.
 const (
@@ -95,15 +95,20 @@ func joinPages(ctx context.Context, cpu *cpuMeter) {
 	}
 }
 
-// ownStretches ranges over the addresses at which a huge page would fit, in memory that is no file's. It has none if /proc cannot be read.
+// ownStretches ranges over the addresses at which a huge page would fit, in the program and in memory that is no file's.
+// It has none if /proc cannot be read.
 func ownStretches(yield func(uintptr) bool) {
 	self, err := procfs.Self()
 	if err != nil {
 		return
 	}
 	mappings, _ := self.ProcMaps()
+	program, _ := self.Executable()
 	for _, m := range mappings {
 		isOwn := m.Inode == 0 && m.Perms.Write && m.Perms.Private
+		if m.Inode != 0 {
+			isOwn = m.Pathname == program && !m.Perms.Write
+		}
 		for at := (m.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1); isOwn && at+hugePageBytes <= m.EndAddr; at += hugePageBytes {
 			if !yield(at) {
 				return

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -30,5 +32,12 @@ func TestJoiningPagesTakesNoMemoryThatWasNotInUse(t *testing.T) {
 		if b != byte(i%251) {
 			t.Fatalf("byte %d has changed", i)
 		}
+	}
+}
+
+func TestTheProgramsCodeIsJoinedToo(t *testing.T) {
+	code := reflect.ValueOf(must.Do).Pointer()
+	if !slices.ContainsFunc(slices.Collect(ownStretches), func(at uintptr) bool { return max(at, code)-min(at, code) < 2*hugePageBytes }) {
+		t.Errorf("no stretch is near the code at %#x", code)
 	}
 }

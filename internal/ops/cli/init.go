@@ -21,7 +21,8 @@ var project embed.FS
 
 const nextSteps = `
 Next:
-  1. Install the SDK, @shapeshift-sync/client, with npm.
+  1. Install the SDK, which is on no registry yet. Run "make packages" in your clone of Shapeshift, and then here:
+     npm install CLONE/bin/shapeshift-sync-client-*.tgz
   2. shapeshift dev --migrations migrations --gen src/schema.mjs
   3. In another terminal: node src/app.mjs
   4. Change migrations/001-notes.yaml. dev applies it, keeps your data, and writes the types again.

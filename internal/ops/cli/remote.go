@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,6 +74,9 @@ func (r *remote) run(body func(*cobra.Command, *admin.Client, []string) error) f
 		}
 		if err = body(cmd, client, args); r.token == "" && admin.Is(err, model.NeedsAuth) {
 			return errors.New("the cluster needs a token: give --token or SHAPESHIFT_TOKEN; `shapeshift token` signs one")
+		}
+		if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); isUnknown {
+			return fmt.Errorf("%w; name the authority's certificate with --ca or SHAPESHIFT_CA", err)
 		}
 		return err
 	}

@@ -2,7 +2,7 @@
 //
 // A command reads flags, calls another package and prints. Its results go to standard output, and
 // progress to standard error. It fails by returning an error, which [Main] prints. Its context ends
-// on SIGINT or SIGTERM. docs/cli.md is the reference for users.
+// on SIGINT or SIGTERM. docs/reference/cli.md is the reference for users.
 package cli
 
 import (

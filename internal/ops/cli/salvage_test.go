@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -19,7 +20,7 @@ func TestSalvagePrintsEachEditInItsWritersWords(t *testing.T) {
 	translator := must.Get(lens.New(catalog))
 	body := func(verb, id string) string {
 		op := lens.NamedOp{Op: verb, Collection: "inspections", ID: id, Set: map[string]any{"title": "Pump"}}
-		return string((&wire.Edit{Ops: must.Get(translator.Resolve(1, []lens.NamedOp{op}))}).Append(nil))
+		return string((&wire.Edit{Ops: must.Get(lower.Resolve(translator, 1, []lens.NamedOp{op}))}).Append(nil))
 	}
 	shard := shardtest.New(t, catalog, shardtest.Config{Replicas: 1})
 	decide.New(decide.Config{Leader: shard.Leader})

@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/expiry"
+	"github.com/shapeshift-sync/shapeshift/internal/services/expiry"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"

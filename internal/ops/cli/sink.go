@@ -54,6 +54,9 @@ type sinkReport struct {
 	troubles  map[string]time.Time // when each was last told
 	checked   time.Time            // when the lag last was
 	reached   sink.Progress        // by then
+
+	// unannounced is the schema of a stream that the cluster may yet refuse.
+	unannounced string
 }
 
 func (r *sinkReport) say(format string, args ...any) {
@@ -63,10 +66,14 @@ func (r *sinkReport) say(format string, args ...any) {
 
 func (r *sinkReport) started(schema string) {
 	r.copied, r.following, r.bar.tenths, r.checked, r.reached = 0, false, 0, time.Now(), sink.Progress{}
-	r.say("writing version %d to the schema %s", r.version, schema)
+	r.unannounced = schema
 }
 
 func (r *sinkReport) progress(p sink.Progress) {
+	if r.unannounced != "" {
+		r.say("writing version %d to the schema %s", r.version, r.unannounced)
+		r.unannounced = ""
+	}
 	if p.Copied < p.ToCopy || !r.following && p.ToCopy > r.copied {
 		r.bar.show(float64(p.Copied-r.copied)/float64(p.ToCopy-r.copied), p.Copied-r.copied)
 	}

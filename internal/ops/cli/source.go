@@ -48,6 +48,7 @@ func newSourceCommand() *cobra.Command {
 				}
 				defer server.Close()
 			}
+			go paceCollector(cmd.Context())
 			return s.Run(cmd.Context())
 		}),
 	}

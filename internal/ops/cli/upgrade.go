@@ -12,7 +12,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade"
+	"github.com/shapeshift-sync/shapeshift/release01/upgrade"
 )
 
 func newUpgradeCommand() *cobra.Command {

@@ -25,8 +25,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/services/check"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )

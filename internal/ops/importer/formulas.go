@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -33,7 +34,7 @@ func (r *run) fillItem(it *item) {
 	maps.DeleteFunc(create.Set, func(path string, v any) bool { return v == nil && !it.row.nulls[path] })
 	create.Set[source.Parent] = "holder"
 	space.Put(lens.Key{Table: r.version.Sources(r.Collection)[0].Slot, ID: "holder"}, &lens.Record{Born: 1})
-	ops, _, err := r.t.Lower(&lens.Author{Version: r.Version, Space: space}, []lens.NamedOp{create})
+	ops, _, err := lower.Edit(r.t, &lower.Author{Version: r.Version, Space: space}, []lens.NamedOp{create})
 	if err != nil {
 		return // the server will say what is wrong with the row
 	}

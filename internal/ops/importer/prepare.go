@@ -13,6 +13,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -167,17 +168,17 @@ var errTooLarge = fmt.Errorf("it is over the %d bytes that one edit may take", w
 
 // check validates an edit, as far as that is possible with no records.
 func (r *run) check(named ...lens.NamedOp) error {
-	author := lens.Author{Version: r.Version}
+	author := lower.Author{Version: r.Version}
 	if len(named) == 0 {
 		return nil
 	} else if r.shape.table != nil && (len(named) > 1 || named[0].Op != lens.Create.String()) {
 		author.Program, author.Space = true, lens.NewState(r.t)
 	}
-	ops, _, err := r.t.Lower(&author, named)
+	ops, _, err := lower.Edit(r.t, &author, named)
 	if err == nil {
 		err = r.t.Validate(r.Version, ops)
 	}
-	if err != nil && !errors.Is(err, lens.ErrNeedsRecords) {
+	if err != nil && !errors.Is(err, lower.ErrNeedsRecords) {
 		return err
 	} else if len((&wire.Edit{Ops: ops}).Append(nil)) > wire.MaxEditBytes {
 		return errTooLarge
@@ -201,7 +202,7 @@ func (r *run) checkShown(item, stored *node) error {
 			create.Set[path] = stored.values[path]
 		}
 	}
-	ops, err := r.t.Resolve(r.Version, []lens.NamedOp{create})
+	ops, err := lower.Resolve(r.t, r.Version, []lens.NamedOp{create})
 	if err != nil || stored != nil && item.agrees(stored) {
 		return err
 	}

@@ -127,7 +127,7 @@ func (c *cook) upsert(table *schema.Table) (good []object) {
 
 func TestEveryRecipeStoresARowOrReportsIt(t *testing.T) {
 	t.Parallel()
-	cookbook := string(must.Get(os.ReadFile("../../../docs/cookbook.md")))
+	cookbook := string(must.Get(os.ReadFile("../../../docs/reference/cookbook.md")))
 	for _, block := range regexp.MustCompile("(?s)```yaml\n(about:.*?)```").FindAllStringSubmatch(cookbook, -1) {
 		var recipe struct {
 			About      string

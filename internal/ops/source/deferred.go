@@ -13,11 +13,16 @@ import (
 // After a restore, an edit may lack a record that a device has yet to bring back. It is then rejected, and so are the later edits to
 // its rows. Each row's part of those is deferred: it is sent alone, in its turn, and says where it was first applied. To send the
 // row's net change would not do, since that would count as new, and overwrite the work that devices did on top of it.
+//
+// Between two parts, and after the last, the row may have had devices' edits written back. Those return by themselves, and must not be
+// sent as the row's own. So each part has the values that it replaced, and what the shadow holds of a field is only what the row has
+// done since.
 
 // A deferred is one row's part of an edit that a restore has lost.
 type deferred struct {
 	// Batch is the one in which it was first sent.
 	Batch  int64          `json:"batch"`
+	Was    values         `json:"was"`
 	Values values         `json:"values"`
 	Places []model.Cursor `json:"places"`
 }
@@ -67,14 +72,40 @@ func (s *shadow) dropPart(batch int64) {
 	s.Deferred = slices.DeleteFunc(s.Deferred, func(d deferred) bool { return d.Batch == batch })
 }
 
-// aimAtPart has a shadow show its row as the first deferred part left it, until the function that it returns is called.
-// Whatever the row has become since is then held.
+// aimAtPart has known show the record as the first deferred part found it, and the shadow show it as that left it, until the function
+// that it returns is called. Whatever the row has become since is then held.
 func (s *shadow) aimAtPart(known values, batch int64) (resume func()) {
-	present, unreadable := s.Values, s.Unreadable
+	present, unreadable, part, afterParts := s.Values, s.Unreadable, s.Deferred[0], maps.Clone(known)
+	maps.Copy(known, part.Was)
 	s.Values, s.Unreadable = maps.Clone(known), nil
-	maps.Copy(s.Values, s.Deferred[0].Values)
+	maps.Copy(s.Values, part.Values)
 	return func() {
+		for name, v := range afterParts {
+			if isField(name) {
+				s.Values[name] = v
+				delete(s.Held, name)
+			}
+		}
 		s.hold(replaced(s.Values, present), batch)
 		s.Values, s.Unreadable = present, unreadable
 	}
+}
+
+// giveUpParts holds what the deferred parts would have changed, so that the row's net change makes up for them.
+func (s *shadow) giveUpParts(t *table, batch int64) {
+	known := s.known()
+	for _, part := range slices.Backward(s.Deferred) {
+		for name, was := range part.Was {
+			from, _ := was.(float64) // an empty sum counts as zero
+			to, _ := part.Values[name].(float64)
+			if figure, ok := known[name].(float64); ok && t.isSum(name) {
+				known[name] = figure - (to - from)
+			} else if isField(name) {
+				known[name] = was
+			}
+		}
+	}
+	maps.DeleteFunc(s.Held, func(name string, _ held) bool { return isField(name) })
+	s.hold(replaced(known, s.Values), batch)
+	s.Deferred = nil
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/segmentio/encoding/json"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -39,8 +40,9 @@ type delivery struct {
 	refusals []error
 }
 
-// deliver sends a batch's edits, makes its moves, and stores what became of them.
-func (r *session) deliver(ctx context.Context, b *batch) error {
+// deliver sends a batch's edits, makes its moves, and stores what became of them. While it waits for the cluster it calls
+// meanwhile, unless that is nil, which may read the store and must not change it.
+func (r *session) deliver(ctx context.Context, b *batch, meanwhile func() error) error {
 	d := &delivery{session: r, batch: b, isRepeat: b.outcomes != nil, shadows: shadows{}, verdicts: make([]*model.Verdict, len(b.Edits)), refusals: make([]error, len(b.Moves))}
 	if !d.isRepeat {
 		b.outcomes = make([]outcome, len(b.Edits)+len(b.Moves))
@@ -49,24 +51,33 @@ func (r *session) deliver(ctx context.Context, b *batch) error {
 	if err != nil {
 		return err
 	}
-	err = inParallel(ctx, slices.Collect(maps.Keys(bySpace)), func(ctx context.Context, name string) error { return d.sendEdits(ctx, name, bySpace[name]) })
+	var group errgroup.Group
+	if meanwhile != nil {
+		group.Go(meanwhile)
+	}
+	group.Go(func() error { return d.post(ctx, bySpace) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return d.settle(ctx)
+}
+
+// post sends the edits, and then makes the moves. It does not use the database.
+func (d *delivery) post(ctx context.Context, bySpace map[string][]sentEdit) error {
+	err := inParallel(ctx, slices.Collect(maps.Keys(bySpace)), func(ctx context.Context, name string) error { return d.sendEdits(ctx, name, bySpace[name]) })
 	if err != nil {
 		return err
 	}
 	movesFrom := map[string][]int{} // a space makes one move at a time
-	for i, m := range b.Moves {
+	for i, m := range d.Moves {
 		movesFrom[m.From] = append(movesFrom[m.From], i)
 	}
-	err = inParallel(ctx, slices.Collect(maps.Values(movesFrom)), func(ctx context.Context, moves []int) (err error) {
+	return inParallel(ctx, slices.Collect(maps.Values(movesFrom)), func(ctx context.Context, moves []int) (err error) {
 		for i := 0; i < len(moves) && err == nil; i++ {
 			err = d.makeMove(ctx, moves[i])
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return d.settle(ctx)
 }
 
 // editsToSend leaves out what a restored space still has. It empties an edit that must have no effect this time: one that was

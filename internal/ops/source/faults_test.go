@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first random history")
 	histories = flag.Uint64("histories", 2, "how many random histories to play")
+	harsh     = flag.Bool("harsh", false, "also pause and starve nodes")
 )
 
 // A game is a random history in which the database and offline tablets edit the same rows.
@@ -144,6 +146,8 @@ func (g *game) play(turns int) {
 	for range turns {
 		time.Sleep(time.Duration(g.dice.IntN(15)) * time.Millisecond) // so that faults land in every stage
 		switch t, roll := g.tablets[g.dice.IntN(len(g.tablets))], g.dice.IntN(100); {
+		case *harsh && roll < 2:
+			g.hinderANode(roll == 0)
 		case roll < 42:
 			g.editRow()
 		case roll < 84:
@@ -166,6 +170,23 @@ func (g *game) play(turns int) {
 			must.Do(g, victim.WaitReady(g.Context()))
 		}
 	}
+}
+
+// hinderANode pauses or starves a node for long enough that it loses its shards, while the database goes on.
+func (g *game) hinderANode(isPause bool) {
+	const length = 3 * time.Second
+	paused, running := 180*time.Millisecond, 20*time.Millisecond
+	if isPause {
+		paused = length
+	}
+	victim, ended := g.cluster.Nodes[g.dice.IntN(3)], make(chan error)
+	ctx, cancel := context.WithTimeout(g.Context(), length)
+	defer cancel()
+	go func() { ended <- victim.Starve(ctx, paused, running) }()
+	for ; ctx.Err() == nil; time.Sleep(length / 10) {
+		g.editRow()
+	}
+	must.Do(g, <-ended)
 }
 
 // catchesUp waits until a source is at work again, so that most of a game is played while one is.
@@ -197,21 +218,22 @@ func (g *game) showLogs() {
 	}
 }
 
-func (g *game) judge() {
+// judge returns a line for each piece of work that is lost or doubled.
+func (g *game) judge() (wrongs []string) {
 	lost := map[string]string{}
 	for _, c := range g.conflicts() {
 		lost[c.ID] += string(must.Get(json.Marshal(c.Lost)))
 	}
 	for id, want := range g.minutes {
 		if got := g.sql("SELECT minutes FROM wo WHERE id = '%s'", id); got != fmt.Sprint(want) {
-			g.Errorf("%s has %s minutes, want %d", id, got, want)
+			wrongs = append(wrongs, fmt.Sprintf("%s has %s minutes, want %d", id, got, want))
 		}
 	}
 	for id, statuses := range g.statuses {
 		final := g.sql("SELECT status FROM wo WHERE id = '%s'", id)
 		for _, status := range statuses {
 			if status != final && !g.replaced[status] && !strings.Contains(lost[id], status) {
-				g.Errorf("the status %s of %s was overwritten unseen, with no conflict", status, id)
+				wrongs = append(wrongs, fmt.Sprintf("the status %s of %s was overwritten unseen, with no conflict", status, id))
 			}
 		}
 	}
@@ -219,10 +241,11 @@ func (g *game) judge() {
 		kept := g.sql("SELECT notes FROM wo WHERE id = '%s'", id)
 		for _, word := range words {
 			if count := strings.Count(kept, word); count > 1 || count == 0 && !strings.Contains(lost[id], word) {
-				g.Errorf("the notes of %s have %s %d times: %s", id, word, count, kept)
+				wrongs = append(wrongs, fmt.Sprintf("the notes of %s have %s %d times: %s", id, word, count, kept))
 			}
 		}
 	}
+	return wrongs
 }
 
 func TestBothSidesEndEqualThroughKillsAMigrationAndARestore(t *testing.T) {
@@ -260,7 +283,16 @@ func TestBothSidesEndEqualThroughKillsAMigrationAndARestore(t *testing.T) {
 			g.awaits("", g.rejections) // an edit is held until what it needs has returned
 			g.settles()
 			g.selects("", strings.Replace(problems, "ORDER", "AND kind <> 'restored' ORDER", 1))
-			g.judge()
+			if wrongs := g.judge(); len(wrongs) > 0 {
+				t.Fatal(strings.Join(wrongs, "\n"))
+			}
+
+			// The judge misses none of three pieces of work that never arrived.
+			g.minutes["j1"]++
+			g.statuses["j1"], g.words["j1"] = append(g.statuses["j1"], g.fresh("s")), append(g.words["j1"], g.fresh("w"))
+			if wrongs := g.judge(); len(wrongs) != 3 {
+				t.Errorf("in a spoiled record, the judge found %q", wrongs)
+			}
 		})
 	}
 }

@@ -94,7 +94,6 @@ func (b *batch) numbers() map[string][2]uint64 {
 func (c *commit) saveBatch(b *batch) {
 	if numbers := b.numbers(); len(numbers) > 0 {
 		c.queue("INSERT INTO @.journal (number, batch, numbers) VALUES ($1, $2, $3::text::jsonb)", b.number, pack(b), encode(numbers))
-		c.saveSpaces(slices.Collect(maps.Keys(numbers)))
 	}
 }
 
@@ -128,7 +127,7 @@ func (r *session) recover(ctx context.Context) error {
 			err = unpack(outcomes, &b.outcomes)
 		}
 		if err == nil {
-			err = r.deliver(ctx, b)
+			err = r.deliver(ctx, b, nil)
 		}
 		if err != nil {
 			return err

@@ -29,6 +29,10 @@ type planning struct {
 	// together joins the families that must be in one edit, if they are in one space.
 	together map[key]key
 	problems []problem
+	planned  []step
+	// writes has what is to be committed, and basis is the store's shadowCommits when the shadows were read.
+	writes *commit
+	basis  int64
 }
 
 type touch struct {
@@ -38,6 +42,24 @@ type touch struct {
 	transactions []uint64
 	// wasHeld says that the cluster has refused the row before.
 	wasHeld bool
+	// change is nil unless it could be worked out from this row alone.
+	change *change
+}
+
+// A change has the ops for one record as JSON, and the values that they replace.
+type change struct {
+	ops []string
+	was values
+}
+
+func changeOf(t *table, id string, before, after values) *change {
+	c := &change{was: replaced(before, after)}
+	if len(c.was) > 0 {
+		for _, op := range opsFor(t, id, before, after, c.was) {
+			c.ops = append(c.ops, encode(op))
+		}
+	}
+	return c
 }
 
 // A step is what one row adds to a batch.
@@ -51,10 +73,12 @@ type step struct {
 	family key
 }
 
-// plan commits a batch that has the net change of each row, with the shadows and the state. It may have no edits.
-func (r *session) plan(ctx context.Context, events []event) (*batch, error) {
-	r.state.Batches++
-	p := &planning{session: r, batch: &batch{number: r.state.Batches}, shadows: shadows{}, before: map[key]values{}, together: map[key]key{}}
+// plan works out a batch that has the net change of each row. It changes nothing, so it may run while the last batch is being sent.
+func (r *session) plan(ctx context.Context, events []event) (*planning, error) {
+	p := &planning{
+		session: r, batch: &batch{number: r.state.Batches + 1}, basis: r.shadowCommits, writes: r.begin(),
+		shadows: shadows{}, before: make(map[key]values, len(events)), together: map[key]key{},
+	}
 	if err := p.apply(ctx, events); err != nil {
 		return nil, err
 	} else if err := p.loadAncestors(ctx); err != nil {
@@ -62,9 +86,7 @@ func (r *session) plan(ctx context.Context, events []event) (*batch, error) {
 	}
 	p.adoptRecordsElsewhere()
 	steps, level := p.steps()
-	if err := p.tellOfShortSums(ctx, steps); err != nil {
-		return nil, err
-	}
+	p.planned = steps
 	p.gather(steps)
 
 	var removed, all []key
@@ -73,14 +95,32 @@ func (r *session) plan(ctx context.Context, events []event) (*batch, error) {
 			removed = append(removed, row.key)
 		}
 	}
-	c := r.begin()
-	c.saveShadows(p.shadows, all)
-	c.resolve(toCluster, level)
-	c.resolve(deleted, removed)
-	r.report(c, p.problems)
-	c.saveBatch(p.batch)
-	c.saveState()
-	return p.batch, c.do(ctx)
+	p.writes.saveShadows(p.shadows, all)
+	p.writes.resolve(toCluster, level)
+	p.writes.resolve(deleted, removed)
+	p.writes.saveBatch(p.batch)
+	return p, nil
+}
+
+// isCurrent reports whether the shadows and the numbers are still those from which the batch was planned.
+func (p *planning) isCurrent() bool {
+	return p.basis == p.shadowCommits && p.batch.number == p.state.Batches+1
+}
+
+// commit stores the batch, with the shadows and the state. It may have no edits.
+func (p *planning) commit(ctx context.Context) error {
+	if err := p.tellOfShortSums(ctx, p.planned); err != nil {
+		return err
+	}
+	p.state.Batches = p.batch.number
+	numbers := p.batch.numbers()
+	for name, span := range numbers {
+		p.space(name).Planned = span[1]
+	}
+	p.report(p.writes, p.problems)
+	p.writes.saveSpaces(slices.Collect(maps.Keys(numbers)))
+	p.writes.saveState()
+	return p.writes.do(ctx)
 }
 
 // steps returns one for each row whose record can be changed, and the rows that need none. The changes of any others are held.
@@ -90,6 +130,12 @@ func (p *planning) steps() (steps []step, level []key) {
 			defer shadow.aimAtPart(p.before[row.key], p.batch.number)()
 		}
 	}
+	onAllCores(len(p.touched), func(i int) {
+		row := &p.touched[i]
+		if after := p.shadows[row.key].Values; row.table.parent == nil && after[lifeOf] == live {
+			row.change = changeOf(row.table, row.id, p.before[row.key], after)
+		}
+	})
 	for i := range p.touched {
 		row := &p.touched[i]
 		shadow := p.shadows[row.key]
@@ -120,35 +166,68 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 	if err := p.loadShadows(ctx, p.shadows, keys); err != nil {
 		return err
 	}
-	onAllCores(len(events), func(i int) { events[i].table.convert(events[i].row, p.Zone) })
-	at := make(map[key]int, len(keys))
-	open := func(e *event, id string) *shadow {
-		k := key{e.table.name, id}
-		s := p.shadows[k]
-		if p.before[k] == nil {
-			p.before[k], at[k] = s.known(), len(p.touched)
-			p.touched = append(p.touched, touch{key: k, table: e.table, wasHeld: len(s.Held)+len(s.Unreadable)+len(s.Deferred) > 0})
-			s.Held = nil
-		}
-		p.touched[at[k]].transactions = append(p.touched[at[k]].transactions, e.transaction)
-		return s
+	isAlone := p.listRows(events)
+	before := make([]values, len(p.touched))
+	onAllCores(len(p.touched), func(i int) {
+		s := p.shadows[p.touched[i].key]
+		before[i], p.touched[i].wasHeld = s.known(), len(s.Held)+len(s.Unreadable)+len(s.Deferred) > 0
+		s.Held = nil
+	})
+	for i := range p.touched {
+		p.before[p.touched[i].key] = before[i]
 	}
-	for i := range events {
-		e := &events[i]
-		s := open(e, e.id)
-		if e.formerID != "" { // the new row has the large values of the old
-			former := open(e, e.formerID)
-			s.Values, s.Locators, s.Unreadable = maps.Clone(former.Values), maps.Clone(former.Locators), maps.Clone(former.Unreadable)
-			former.Values[lifeOf], former.Unreadable = gone, nil
+	onAllCores(len(events), func(i int) {
+		events[i].table.convert(events[i].row, p.Zone)
+		if isAlone[i] {
+			p.applyOne(&events[i])
 		}
-		switch e.action {
-		case stored:
-			s.take(e.table, e.row)
-		case removed:
-			s.Values[lifeOf], s.Unreadable = gone, nil
+	})
+	for i := range events {
+		if !isAlone[i] {
+			p.applyOne(&events[i])
 		}
 	}
 	return nil
+}
+
+// listRows lists the rows that some events name. It reports which events depend on no earlier one, and so can be applied in any order.
+func (p *planning) listRows(events []event) (isAlone []bool) {
+	isAlone, p.touched = make([]bool, len(events)), make([]touch, 0, len(events))
+	at := make(map[key]int, len(events))
+	note := func(e *event, id string) (isFirst bool) {
+		k := key{e.table.name, id}
+		i, isKnown := at[k]
+		if !isKnown {
+			i = len(p.touched)
+			at[k], p.touched = i, append(p.touched, touch{key: k, table: e.table})
+		}
+		p.touched[i].transactions = append(p.touched[i].transactions, e.transaction)
+		return !isKnown
+	}
+	for i := range events {
+		e := &events[i]
+		isAlone[i] = note(e, e.id)
+		if e.formerID != "" {
+			note(e, e.formerID)
+			isAlone[i] = false
+		}
+	}
+	return isAlone
+}
+
+func (p *planning) applyOne(e *event) {
+	s := p.shadows[key{e.table.name, e.id}]
+	if e.formerID != "" { // the new row has the large values of the old
+		former := p.shadows[key{e.table.name, e.formerID}]
+		s.Values, s.Locators, s.Unreadable = maps.Clone(former.Values), maps.Clone(former.Locators), maps.Clone(former.Unreadable)
+		former.Values[lifeOf], former.Unreadable = gone, nil
+	}
+	switch e.action {
+	case stored:
+		s.take(e.table, e.row)
+	case removed:
+		s.Values[lifeOf], s.Unreadable = gone, nil
+	}
 }
 
 // loadAncestors loads the shadows of the rows' parents, old and new, and of theirs.
@@ -221,14 +300,16 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 		after[lifeOf] = gone
 		shadow.Values = after
 	}
-	if s.was = replaced(before, after); len(s.was) == 0 {
+	c := row.change
+	if c == nil {
+		c = changeOf(t, row.id, before, after)
+	}
+	if len(c.was) == 0 {
 		return nil, nil
+	} else if slices.ContainsFunc(c.ops, func(op string) bool { return len(op) > admin.BodyBytes-editBytes }) {
+		return nil, errors.New("the change is too large for one edit")
 	}
-	for _, op := range opsFor(t, row.id, before, after, s.was) {
-		if s.ops = append(s.ops, encode(op)); len(s.ops[len(s.ops)-1]) > admin.BodyBytes-editBytes {
-			return nil, errors.New("the change is too large for one edit")
-		}
-	}
+	s.ops, s.was = c.ops, c.was
 	if to := after.text(spaceOf); t.parent == nil && to != space {
 		delete(s.was, spaceOf)
 		p.batch.Moves = append(p.batch.Moves, move{Table: t.name, ID: row.id, From: space, To: to, IsMade: shadow.Arrived == to})
@@ -299,14 +380,16 @@ func (p *planning) gather(steps []step) {
 		return s.table.depth()
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return rank(a) - rank(b) })
-	open := map[key]*edit{}
+	open, last := map[key]*edit{}, map[string]uint64{}
 	for _, s := range steps {
 		group := p.groupOf(s.family)
 		e := open[group]
 		if e == nil || s.wasHeld || e.Space != s.space || len(e.Rows) >= editRows || len(e.Ops) >= editBytes {
-			numbers := p.space(s.space)
-			numbers.Planned++
-			e = &edit{Space: s.space, Seq: numbers.Planned, Ops: json.RawMessage("[]")}
+			if known := p.spaces[s.space]; known != nil {
+				last[s.space] = max(last[s.space], known.Planned)
+			}
+			last[s.space]++
+			e = &edit{Space: s.space, Seq: last[s.space], Ops: json.RawMessage("[]")}
 			if p.batch.Edits = append(p.batch.Edits, e); !s.wasHeld {
 				open[group] = e
 			}

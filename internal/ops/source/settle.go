@@ -110,9 +110,12 @@ func (s *settling) refuse(ctx context.Context, e *edit, was *outcome, v *model.V
 			}
 		}
 		if s.isRewound && len(places) > 0 {
-			shadow.deferPart(deferred{cmp.Or(e.Origin, s.number), set[row.key()], places})
+			shadow.deferPart(deferred{cmp.Or(e.Origin, s.number), row.Was, set[row.key()], places})
 		} else if v.Code != lens.RecordMissing && e.Origin != 0 { // no wait will help, so the row's net change takes over
-			shadow.Deferred = nil
+			shadow.giveUpParts(s.tables.named(row.Table), s.number)
+		}
+		if isPart := s.isRewound && len(places) > 0 || e.Origin != 0; isPart {
+			maps.DeleteFunc(held, func(name string, _ any) bool { return isField(name) })
 		}
 		shadow.hold(held, s.number)
 		s.problems = append(s.problems, p)

@@ -27,6 +27,8 @@ const (
 	taken = "taken"
 )
 
+func isField(name string) bool { return name != lifeOf && name != spaceOf && name != parentOf }
+
 func (v values) text(name string) string {
 	text, _ := v[name].(string)
 	return text

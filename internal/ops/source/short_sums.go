@@ -16,10 +16,15 @@ import (
 
 // tellOfShortSums gives the figures of both sides in the line of each restored row whose sum is changed while its record's differs.
 func (p *planning) tellOfShortSums(ctx context.Context, steps []step) error {
+	var hasAny bool // usually none, and that is quicker to ask than to look for each row
+	err := p.conn.QueryRow(ctx, p.sql("SELECT EXISTS (SELECT FROM @.problems WHERE kind = $1)"), restored).Scan(&hasAny)
+	if err != nil || !hasAny {
+		return err
+	}
 	changing := map[key]*step{}
 	var keys []key
 	for i := range steps {
-		if s := &steps[i]; len(s.changedSums()) > 0 {
+		if s := &steps[i]; len(s.changedSums()) > 0 && len(p.shadows[s.key].Deferred) == 0 {
 			changing[s.key], keys = s, append(keys, s.key)
 		}
 	}
@@ -38,13 +43,20 @@ func (p *planning) tellOfShortSums(ctx context.Context, steps []step) error {
 // changedSums returns the paths of the sums that are written back, and that a step changes from a figure.
 func (s *step) changedSums() (paths []string) {
 	for _, c := range s.table.used {
-		if !c.isWrittenBack || s.was[c.path] == nil {
-			continue
-		} else if f := s.table.shape.Field(c.path); f != nil && f.Merge == schema.MergeSum {
+		if c.isWrittenBack && s.was[c.path] != nil && s.table.isSum(c.path) {
 			paths = append(paths, c.path)
 		}
 	}
 	return paths
+}
+
+// isSum reports whether a field merges as one. The table may be nil.
+func (t *table) isSum(path string) bool {
+	if t == nil {
+		return false
+	}
+	f := t.shape.Field(path)
+	return f != nil && f.Merge == schema.MergeSum
 }
 
 // tellOfShortSum also gives the line the row's new figures, so that it ends once the record has those.

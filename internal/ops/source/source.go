@@ -107,7 +107,7 @@ func isFinal(err error) bool {
 	return isRefused || admin.Is(err, model.NeedsAuth) || admin.Is(err, model.Forbidden) || admin.Is(err, model.BadRequest) || admin.Is(err, model.WriterTaken)
 }
 
-// A session is one attempt, from taking the lock to the first failure. One goroutine does all its work.
+// A session is one attempt, from taking the lock to the first failure. One goroutine at a time uses its store.
 type session struct {
 	*Source
 	*store
@@ -200,7 +200,7 @@ func (r *session) prepare(ctx context.Context) error {
 // follow takes turns between the stream, the feed and the chores.
 func (r *session) follow(ctx context.Context, stream *stream) error {
 	r.Observer.Say("following")
-	chunks, news := make(chan chunk, batchRows), make(chan news, roundRecords)
+	chunks, news := make(chan chunk, 2*batchRows), make(chan news, roundRecords)
 	group, ctx := errgroup.WithContext(ctx)
 	from, feed, writer := r.state.Place, r.feedRequest(), r.state.Writer
 	group.Go(func() error { return stream.read(ctx, from, chunks) })
@@ -208,14 +208,17 @@ func (r *session) follow(ctx context.Context, stream *stream) error {
 	group.Go(func() (err error) {
 		chores := time.NewTicker(tick)
 		defer chores.Stop()
+		in := &intake{session: r, stream: stream, chunks: chunks, ahead: make(chan *stretch, 1)}
 		for err == nil {
 			wanted := news
 			if len(r.back.next.changed) >= roundRecords {
 				wanted = nil
 			}
 			select {
-			case first := <-chunks:
-				err = r.takeChunks(ctx, stream, first, chunks)
+			case first := <-in.fresh():
+				err = in.carry(ctx, in.take(first))
+			case next := <-in.ahead:
+				err = in.carry(ctx, next)
 			case first := <-wanted:
 				err = r.takeNews(ctx, first, news)
 			case <-chores.C:
@@ -232,35 +235,19 @@ func (r *session) follow(ctx context.Context, stream *stream) error {
 	return group.Wait()
 }
 
-// takeChunks sends what has come, up to a batch, and then goes on with a round of write-back that was waiting for it.
-func (r *session) takeChunks(ctx context.Context, stream *stream, last chunk, more <-chan chunk) error {
-	last = stream.taken(last)
-	events, size, hasBarrier := last.events, last.bytes, r.back.awaits(last.barrier)
-	for len(more) > 0 && len(events) < batchRows && size < batchBytes {
-		last = stream.taken(<-more)
-		events, size, hasBarrier = append(events, last.events...), size+last.bytes, hasBarrier || r.back.awaits(last.barrier)
-	}
-	if len(events) > 0 {
-		r.state.Place = last.place
-		if err := r.send(ctx, events); err != nil {
-			return err
-		}
-	}
-	if last.end != 0 {
-		stream.confirm(last.end)
-		r.status.SentAsOf = last.committed
-	}
-	if hasBarrier {
-		return r.finishRound(ctx)
-	}
-	return nil
-}
-
 // send makes a batch of some events, and sees it through.
 func (r *session) send(ctx context.Context, events []event) error {
-	b, err := r.plan(ctx, events)
-	if err != nil || len(b.Edits) == 0 {
+	p, err := r.plan(ctx, events)
+	if err != nil {
 		return err
 	}
-	return r.deliver(ctx, b)
+	return p.carryOut(ctx, nil)
+}
+
+// carryOut commits a batch, and delivers it if it has edits.
+func (p *planning) carryOut(ctx context.Context, meanwhile func() error) error {
+	if err := p.commit(ctx); err != nil || len(p.batch.Edits) == 0 {
+		return err
+	}
+	return p.deliver(ctx, p.batch, meanwhile)
 }

@@ -58,6 +58,8 @@ type store struct {
 	schema, slot string
 	state        state
 	spaces       map[string]*space
+	// shadowCommits counts the commits that have changed a shadow.
+	shadowCommits int64
 }
 
 type state struct {
@@ -195,6 +197,7 @@ func encode(v any) string {
 type commit struct {
 	*store
 	pgx.Batch
+	hasShadows bool
 }
 
 func (db *store) begin() *commit { return &commit{store: db} }
@@ -202,7 +205,12 @@ func (db *store) begin() *commit { return &commit{store: db} }
 func (c *commit) queue(statement string, args ...any) { c.Queue(c.sql(statement), args...) }
 
 // do sends the statements. PostgreSQL runs a batch as one transaction.
-func (c *commit) do(ctx context.Context) error { return c.conn.SendBatch(ctx, &c.Batch).Close() }
+func (c *commit) do(ctx context.Context) error {
+	if c.hasShadows {
+		c.shadowCommits++
+	}
+	return c.conn.SendBatch(ctx, &c.Batch).Close()
+}
 
 func (c *commit) saveState() { c.queue("UPDATE @.state SET data = $1", encode(c.state)) }
 
@@ -273,6 +281,7 @@ func (c *commit) saveShadows(all shadows, keys []key) {
 	if len(data) == 0 {
 		return
 	}
+	c.hasShadows = true
 	c.queue(`INSERT INTO @.shadows SELECT name, id, nullif(parent, ''), data FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) k(name, id, parent, data)
 		ON CONFLICT ("table", id) DO UPDATE SET parent = excluded.parent, data = excluded.data`, tables, ids, parents, data)
 }

@@ -352,3 +352,16 @@ func TestAChangeToASumThatARestoreHasLeftShortIsTold(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusalOutdatesTheBatchThatWasPlannedMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	w.start()
+	w.demands("minutes < 100")
+	w.sql(`UPDATE wo SET minutes = 200, status = 'wip' WHERE id = 'j1';
+		INSERT INTO wo (id, title, crew) SELECT 'k' || i, 'Fills the first batch', 'b' FROM generate_series(1, 8192) i;
+		UPDATE wo SET minutes = 20 WHERE id = 'j1'`)
+	w.shows("d1:a", "jobs", "j1", fields{"minutes": 20, "status": "wip"})
+	w.settles()
+	w.selects("", problems)
+	w.hasConflicts(0)
+}

@@ -68,13 +68,15 @@ type world struct {
 	front    *httptest.Server
 	nodes    atomic.Pointer[[]string]
 	client   *admin.Client
+	// migrations is the folder from which devices are built.
+	migrations string
 
 	mu   sync.Mutex
 	said []string
 }
 
 func newFront(t *testing.T, server *postgres.Server) *world {
-	w := &world{T: t, database: must.Get(server.NewDatabase(t.Context()))}
+	w := &world{T: t, migrations: "testdata/migrations", database: must.Get(server.NewDatabase(t.Context()))}
 	w.front = httptest.NewServer(&httputil.ReverseProxy{
 		FlushInterval: -1, ErrorLog: log.New(w.Output(), "", 0),
 		ErrorHandler: func(to http.ResponseWriter, _ *http.Request, _ error) { to.WriteHeader(http.StatusBadGateway) },
@@ -267,7 +269,7 @@ func (w *world) passes() {
 func (w *world) device(version uint32) *client.Client {
 	c := must.Get(client.Open(client.Config{
 		Network: session.Network{URLs: []string{w.front.URL}}, Storage: client.NewMemory(), Spaces: crews, Offline: true,
-		Bundle: must.Get(migration.Catalog("testdata/migrations", "testdata/3.yaml")).Bundle(version),
+		Bundle: must.Get(migration.Catalog(w.migrations, "testdata/3.yaml")).Bundle(version),
 	}))
 	w.Cleanup(func() { c.Close() })
 	w.sync(c)

@@ -35,8 +35,10 @@ type coordinator struct {
 	mu    sync.Mutex
 	term  uint64
 	nodes map[string]*contact
-	meter meter
+	meter placement.Meter
 	steps int
+	// reviewed are the nodes' strains at each recent review, oldest first.
+	reviewed []map[string]placement.Strain
 
 	// The digest, with the version in which each leader last changed.
 	version uint64
@@ -63,7 +65,7 @@ func (n *Node) directoryTerm() uint64 {
 func (c *coordinator) enter(term uint64) {
 	c.mu.Lock()
 	if c.term != term || c.nodes == nil {
-		c.term, c.nodes, c.meter = term, map[string]*contact{}, meter{}
+		c.term, c.nodes, c.meter, c.reviewed = term, map[string]*contact{}, placement.Meter{}, nil
 		c.version, c.leaders, c.changed, c.silent = 0, nil, nil, nil
 	}
 }
@@ -144,8 +146,31 @@ func (n *Node) coordinate() {
 		}
 		if n.commandDirectory(ctx, directory.Command{Map: change}) == nil {
 			n.adopt(next)
+			n.logNewLeaders(m, next, view)
 		}
 		cancel()
+	}
+}
+
+// logNewLeaders says why a map prefers other leaders than the one before it.
+func (n *Node) logNewLeaders(before, after *placement.Map, view placement.View) {
+	full := placement.Full(before, view)
+	for i, was := range before.Groups {
+		to := after.Groups[i].Leader
+		if to == was.Leader {
+			continue
+		}
+		cause := "members"
+		if from := after.Node(was.Leader); from != nil && from.Slow && view.Strains != nil {
+			cause = "slow"
+		} else if slices.Contains(full, was.Leader) {
+			cause = "full"
+		} else if view.Measured {
+			cause = "traffic"
+		} else if view.Strains != nil {
+			cause = "review"
+		}
+		n.logger.Info("planned another leader", "group", placement.GroupName(uint64(i)), "cause", cause, "from", was.Leader, "to", to)
 	}
 }
 
@@ -171,7 +196,7 @@ func (c *coordinator) survey(m *placement.Map, term uint64, config *Config) plac
 		}
 	}
 	view := placement.View{Nodes: map[string]placement.NodeView{}, Groups: map[int]placement.GroupView{}}
-	leaders, applied := make([]leadership, len(m.Groups)), make([]uint64, len(m.Groups))
+	leaders := make([]leadership, len(m.Groups))
 	var silent []string
 	deadAfter := max(cmp.Or(config.DeadAfter, c.patience()), silentAfter)
 	for _, addr := range slices.Sorted(maps.Keys(c.nodes)) {
@@ -182,7 +207,7 @@ func (c *coordinator) survey(m *placement.Map, term uint64, config *Config) plac
 		view.Nodes[addr] = seen
 		switch {
 		case seen.Health == placement.Live:
-			contact.state.addTo(view, leaders, applied)
+			contact.state.addTo(view, leaders)
 		case m.Node(addr) == nil:
 			delete(c.nodes, addr)
 		case seen.Health != placement.Unknown:
@@ -190,28 +215,39 @@ func (c *coordinator) survey(m *placement.Map, term uint64, config *Config) plac
 		}
 	}
 	c.publish(leaders, silent)
-	strains := c.strains(view)
-	if config.Steered {
-		if placement.Overloaded(strains) {
-			c.meter.skip()
-		} else {
-			view.Measured = c.meter.step(applied)
-		}
-		view.Traffic = c.meter.traffic
-	}
 	if c.steps++; c.steps%int(reviewInterval/planInterval) == 0 {
-		view.Strains = strains
+		view.Strains = c.strains(view)
 	}
+	if config.Steered && c.steps%int(placement.MeterInterval/planInterval) == 0 {
+		c.meter.Observe(m, c.usages(view), &view)
+	}
+	view.Traffic, view.Costs = c.meter.Usual()
 	return view
+}
+
+func (c *coordinator) usages(view placement.View) map[string]placement.Usage {
+	usages := map[string]placement.Usage{}
+	for addr, seen := range view.Nodes {
+		if seen.Health == placement.Live && c.nodes[addr].state.Usage != nil {
+			usages[addr] = *c.nodes[addr].state.Usage
+		}
+	}
+	return usages
 }
 
 func (c *coordinator) strains(view placement.View) map[string]placement.Strain {
 	strains := map[string]placement.Strain{}
 	for addr, seen := range view.Nodes {
 		if seen.Health == placement.Live {
-			strains[addr] = c.nodes[addr].state.Strain
+			var earlier []placement.Strain
+			for _, review := range c.reviewed {
+				earlier = append(earlier, review[addr])
+			}
+			strains[addr] = c.nodes[addr].state.Strain.Recall(earlier)
 		}
 	}
+	const kept = int(placement.RelapseTime / reviewInterval)
+	c.reviewed = append(c.reviewed[max(len(c.reviewed)+1-kept, 0):], strains)
 	return strains
 }
 
@@ -243,7 +279,7 @@ func (c *contact) view() placement.NodeView {
 	}
 }
 
-func (s *state) addTo(view placement.View, leaders []leadership, applied []uint64) {
+func (s *state) addTo(view placement.View, leaders []leadership) {
 	for _, r := range s.Replicas {
 		if r.Group >= uint64(len(leaders)) {
 			continue
@@ -257,7 +293,7 @@ func (s *state) addTo(view placement.View, leaders []leadership, applied []uint6
 			g.Damaged = append(g.Damaged, r.ID)
 		}
 		if r.Leads && r.Term > leaders[r.Group].Term {
-			g.Leader, leaders[r.Group], applied[r.Group] = r.ID, leadership{r.ID, r.Term}, r.Applied
+			g.Leader, leaders[r.Group] = r.ID, leadership{r.ID, r.Term}
 		}
 		view.Groups[int(r.Group)] = g
 	}

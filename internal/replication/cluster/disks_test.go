@@ -330,6 +330,37 @@ func TestALeaderWhoseHostStealsItsTimeTransfersLeadershipWhileOthersHaveRoom(t *
 	f.verifyReplicas()
 }
 
+func TestAFullNodeHandsAShardToOneThatHasRoom(t *testing.T) {
+	const shards, full = 6, 0
+	f := newFleet(t, 3, cluster.Config{Shards: shards, Steered: true})
+	f.settle()
+	own, _ := f.node(full).Duties()
+	f.crowded.Store(address(full), true)
+	f.awaitStatus("the full node to lead less", func(s cluster.Status) bool {
+		for node := range 3 {
+			for shard := range uint32(shards) {
+				if n := f.node(node); n.Leads(shard) {
+					if n.BeginWork(shard, 1000).End(); node == full {
+						n.BeginWork(shard, 100) // which it never gets to
+					}
+				}
+			}
+		}
+		led, _ := f.node(full).Duties()
+		return s.Settled && len(led) < shards/3
+	})
+	if !slices.ContainsFunc(own, f.node(full).IsRidOf) {
+		t.Error("it would still forward the work of the shard that it has given away")
+	}
+	for shard := range uint32(shards) {
+		if !slices.Contains(own, shard) && f.node(full).IsRidOf(shard) || f.node(1).IsRidOf(shard) {
+			t.Errorf("a node turns away the devices of shard %d, which it has not given up for want of CPU", shard)
+		}
+	}
+	f.write(full, 1)
+	f.verifyReplicas()
+}
+
 func TestAVoterThatLaggedIsSentEntriesAfterEveryNodeRestarts(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 1})
 	leader, second, laggard := f.roles(0)

@@ -127,6 +127,7 @@ func (f *fleet) config(i int) cluster.Config {
 		if _, crowded := f.crowded.Load(address(i)); crowded {
 			times.Busy += 100
 		}
+		times.Own, times.Share = times.Busy, 1
 		return times
 	}
 	if *verbose {

@@ -31,6 +31,7 @@ type state struct {
 	Draining, LowDisk  bool
 	Hungry, Starved    bool `json:",omitempty"`
 	Strain             placement.Strain
+	Usage              *placement.Usage `json:",omitempty"` // release 0.3 gives none
 	Pressure           float64
 	Replicas           []replicaState
 
@@ -78,7 +79,7 @@ func (n *Node) state() state {
 		Address: n.config.Advertise, URL: n.config.URL, Zone: n.config.Zone, Process: n.process, Protocol: n.config.Protocols.Newest,
 		Draining: n.draining.Load(), LowDisk: n.room.Load() != roomy, MapRevision: n.layout.Load().Revision,
 		Strain: placement.Strain{Stolen: n.coreUse().Stolen, Idle: n.coreUse().Idle}, Pressure: n.config.Pressure(),
-		Hungry: n.hungry.Load(), Starved: n.IsStarved(),
+		Hungry: n.hungry.Load(), Starved: n.IsStarved(), Usage: n.usage.Load(),
 	}
 	s.Strain.LeastSync, s.Strain.MostSync = n.storage.timer.spread()
 	for group, v := range n.views {

@@ -49,6 +49,18 @@ func newMetrics(n *Node) *metrics {
 	m.gauge("stolen_ratio", "The share of the processor time that this machine asked for lately, and its host withheld.", func() float64 {
 		return n.coreUse().Stolen
 	})
+	m.gauge("busy_ratio", "The share that the node has lately used of the CPU that it could get.", func() float64 {
+		if usage := n.usage.Load(); usage != nil {
+			return usage.Busy
+		}
+		return 0
+	})
+	m.total("work_asked_total", "Work that this node's devices have brought, in edits of a backlog.", func() uint64 {
+		return n.totalWork(func(c *workCount) uint64 { return c.asked.Load() })
+	})
+	m.total("work_done_total", "As much of that work as has been answered.", func() uint64 {
+		return n.totalWork(func(c *workCount) uint64 { return c.done.Load() })
+	})
 	m.gauge("starved", "1 while the node is starved of CPU, and has given its shards away.", func() float64 {
 		if n.IsStarved() {
 			return 1

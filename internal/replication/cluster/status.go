@@ -172,10 +172,10 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 // waits for a heartbeat from the node that is to receive it.
 func plansMoves(m *placement.Map, states map[string]state) bool {
 	view := placement.View{Nodes: map[string]placement.NodeView{}, Groups: map[int]placement.GroupView{}}
-	leaders, applied := make([]leadership, len(m.Groups)), make([]uint64, len(m.Groups))
+	leaders := make([]leadership, len(m.Groups))
 	for addr, s := range states {
 		view.Nodes[addr] = (&contact{state: &s}).view()
-		s.addTo(view, leaders, applied)
+		s.addTo(view, leaders)
 	}
 	next := placement.Step(m, view)
 	return next != nil && slices.ContainsFunc(next.Groups, func(g placement.Group) bool { return g.Moving() })

@@ -116,7 +116,7 @@ func TestABusyClusterReplacesADeadLeaderAndUsesANewNode(t *testing.T) {
 	for range 200 {
 		w.measure(traffic)
 	}
-	if led := byTraffic(w.Next(), traffic).led; len(led[name(0)]) > 0 || len(led[name(6)]) < 4 {
+	if led := byTraffic(w.Next(), traffic, nil).led; len(led[name(0)]) > 0 || len(led[name(6)]) < 4 {
 		t.Errorf("the leaders are %v", led)
 	}
 }

@@ -6,9 +6,8 @@ import (
 )
 
 // One machine with a busy host or a sick disk sets the whole fleet's slowest acks. So a node that is far slower than
-// the rest is marked in the map. Others lead the shards of a sick disk, and those that a busy host leaves no time for. Each limit for
-// becoming slow has a lower one for ceasing to be, and that takes the place of any timer. journal/slow-nodes.md has
-// the measurements.
+// the rest is marked in the map, and others lead its shards. Each limit for becoming slow has a lower one for ceasing to be, and the
+// mark outlasts its cause, since such trouble tends to come back. journal/slow-nodes.md and journal/full-nodes.md have the measurements.
 const (
 	// A node's disk is slow when each recent second's syncs took at least slowSync, and slowSyncRatio times as long as
 	// the median node's in its worst second. It is well again when no second's took half of that.
@@ -18,11 +17,16 @@ const (
 	// in a minute, which is too soon to repay a handover.
 	slowSteal = 0.6
 	calmSteal = 0.35
-	// A node is handed a shard for the sake of steal only if spareIdle of its time is idle, and idleMargin more than
-	// the slow node's. With under crowdedIdle it is worse off than a slow host with time to spare, and hands one back.
-	spareIdle   = 0.25
+	// A node is handed a shard for the sake of steal only if spareIdle of its time is idle.
+	spareIdle = 0.25
+	// If one node in manySlow is slow, the others cannot do without them. A node with steal then keeps its share, and gives shards only to
+	// one that has idleMargin more idle time. One with under crowdedIdle hands a shard back.
+	manySlow    = 4
 	idleMargin  = 0.05
 	crowdedIdle = spareIdle - idleMargin
+
+	// RelapseTime is how far back [Strain.Recall] should be shown a node's strains.
+	RelapseTime = 3 * time.Minute
 )
 
 // A Strain says how a node has fared lately.
@@ -33,46 +37,44 @@ type Strain struct {
 	// Stolen is the share of the processor time that it asked for and its host withheld. Idle is the share of its time
 	// that it had no use for.
 	Stolen, Idle float64
+
+	// These are the highest that LeastSync and Stolen have been in the RelapseTime.
+	worstSync   time.Duration
+	worstStolen float64
 }
 
-// burden is what a load weighs on a node that gets only a part of its time. A node with steal keeps the shards that it can carry,
-// since a storm needs all the cores that there are. journal/where-the-time-goes.md has what came of giving all away.
+// Recall returns s with the worst of what went before it.
+func (s Strain) Recall(earlier []Strain) Strain {
+	for _, was := range earlier {
+		s.worstSync, s.worstStolen = max(s.worstSync, was.LeastSync), max(s.worstStolen, was.Stolen)
+	}
+	return s
+}
+
+func (s Strain) isCalm(syncLimit time.Duration) bool {
+	return s.MostSync < syncLimit/2 && s.Stolen < calmSteal
+}
+
+// burden is what a load weighs on a node that gets only a part of its time.
 func (s Strain) burden(load int) float64 { return float64(load) / (1 - s.Stolen) }
 
-// Overloaded reports whether most nodes have no time to spare. A node that has not measured its time counts as having some.
-func Overloaded(strains map[string]Strain) bool {
-	short := 0
-	for _, s := range strains {
-		if s.Idle+s.Stolen > 0 && s.Idle < spareIdle {
-			short++
-		}
-	}
-	return 2*short > len(strains)
-}
-
-// review marks the nodes that are slow, and moves one shard from each, since that may be enough. It reports whether
-// any node has ceased to be slow.
-func (b *balance) review(strains map[string]Strain) (recovered bool) {
-	var syncs []time.Duration
-	for _, s := range strains {
-		if s.LeastSync > 0 { // one that has had nothing to sync may only look quick
-			syncs = append(syncs, s.MostSync)
-		}
-	}
-	limit := slowSync
-	if slices.Sort(syncs); len(syncs) > 0 {
-		limit = max(limit, slowSyncRatio*syncs[(len(syncs)-1)/2])
-	}
+// review marks the nodes that are slow, and moves one shard from each, since that may be enough. It returns the
+// nodes that have ceased to be slow.
+func (b *balance) review(strains map[string]Strain) (recovered []string) {
+	limit, slow := syncLimit(strains), 0
 	for i := range b.Nodes {
 		node := &b.Nodes[i]
 		s, known := strains[node.Address]
 		if known && (s.LeastSync >= limit || s.Stolen >= slowSteal) {
 			node.Slow = true
-		} else if known && node.Slow && s.MostSync < limit/2 && s.Stolen < calmSteal {
-			node.Slow, recovered = false, true
+		} else if known && node.Slow && s.isCalm(limit) && s.worstSync < limit && s.worstStolen < slowSteal {
+			node.Slow, recovered = false, append(recovered, node.Address)
 		}
-		b.slow[node.Address] = node.Slow
+		if b.slow[node.Address] = node.Slow; node.Slow {
+			slow++
+		}
 	}
+	areNeeded := slow*manySlow >= len(b.Nodes)
 	for _, node := range b.Nodes {
 		from, known := strains[node.Address]
 		b.shift(node.Address, func(group int, address string) bool {
@@ -80,15 +82,43 @@ func (b *balance) review(strains map[string]Strain) (recovered bool) {
 			switch {
 			case !known || !live:
 				return false
-			case node.Slow:
-				better := to.Idle >= max(spareIdle, from.Idle+idleMargin) && to.Stolen < calmSteal &&
-					to.burden(b.load(address)+b.weights[group]) < from.burden(b.load(node.Address))
-				return !b.slow[address] && (from.LeastSync >= limit || better)
+			case b.pinned[group] && (!node.Slow || areNeeded && from.LeastSync < limit): // idle time swings within seconds
+				return false
+			case !node.Slow:
+				return areNeeded && from.Idle < crowdedIdle && b.slow[address] && to.Idle >= spareIdle && to.MostSync < limit/2
+			case b.slow[address] || from.isCalm(limit):
+				return false
+			case from.LeastSync >= limit:
+				return true
 			}
-			return from.Idle < crowdedIdle && b.slow[address] && to.Idle >= spareIdle && to.MostSync < limit/2
+			isFair := to.Idle >= from.Idle+idleMargin && to.burden(b.weight(address)+b.weights[group]) < from.burden(b.weight(node.Address))
+			return to.Idle >= spareIdle && to.Stolen < calmSteal && (isFair || !areNeeded && from.Stolen >= slowSteal)
 		})
 	}
 	return recovered
+}
+
+// giveBack gives some nodes their share of the shards, and moves none between the others.
+func (b *balance) giveBack(recovered []string) {
+	for _, node := range b.Nodes {
+		b.slow[node.Address] = !slices.Contains(recovered, node.Address)
+	}
+	b.even()
+}
+
+// syncLimit returns how long a slow disk's syncs take.
+func syncLimit(strains map[string]Strain) time.Duration {
+	var syncs []time.Duration
+	for _, s := range strains {
+		if s.LeastSync > 0 { // one that has had nothing to sync may only look quick
+			syncs = append(syncs, s.MostSync)
+		}
+	}
+	if len(syncs) == 0 {
+		return slowSync
+	}
+	slices.Sort(syncs)
+	return max(slowSync, slowSyncRatio*syncs[(len(syncs)-1)/2])
 }
 
 // shift hands one of a node's shards to the least loaded node that suits, if there is one.

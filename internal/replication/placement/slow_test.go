@@ -60,6 +60,23 @@ func TestANodeThatIsWellAgainGetsShardsBackThoughNoNewTrafficIsMeasured(t *testi
 	}
 }
 
+func TestOneNodeOfManyLeadsNothingWhileItHasStealThoughTheOthersAreCrowded(t *testing.T) {
+	w, crowded := found(t, 9, 64, 3), Strain{LeastSync: well.LeastSync, MostSync: well.MostSync, Idle: 0.1}
+	if got := []int{w.review(10, starved, well), w.review(10, starved, crowded)}; !slices.Equal(got, []int{0, 0}) {
+		t.Errorf("it leads %v shards", got)
+	}
+}
+
+func TestANodeThatWasSlowLatelyNeitherGivesShardsNorTakesThem(t *testing.T) {
+	for _, bad := range []Strain{starved, sickDisk} {
+		w := found(t, 9, 63, 3)
+		got := []int{w.review(2, bad, well), w.review(5, well.Recall([]Strain{bad, well}), well), w.review(1, well.Recall([]Strain{well}), well)}
+		if want := []int{5, 5, 7}; !slices.Equal(got, want) {
+			t.Errorf("after %+v it leads %v shards, want %v", bad, got, want)
+		}
+	}
+}
+
 func TestANodeIsNotSlowWhenAllAre(t *testing.T) {
 	if led := found(t, 3, 12, 3).review(5, sickDisk, sickDisk); led != 4 {
 		t.Errorf("it leads %d shards of 12", led)
@@ -95,6 +112,34 @@ func TestCrowdedNodesHandShardsBackToOneWithCPUStealButNotToASickDisk(t *testing
 	}
 }
 
+func TestAShardThatHasJustMovedStaysWhileManyNodesHaveSteal(t *testing.T) {
+	crowded := Strain{LeastSync: well.LeastSync, MostSync: well.MostSync, Idle: 0.1}
+	w, pinned := found(t, 3, 12, 3), map[int]bool{}
+	for round := range 12 {
+		view, others := w.view(), []Strain{well, crowded}[round%2]
+		view.Pinned, view.Strains = pinned, map[string]Strain{name(0): starved, name(1): others, name(2): others}
+		if round == 11 {
+			view.Strains[name(0)] = well
+		}
+		next := Step(w.Map, view)
+		if next == nil {
+			continue
+		}
+		for i, g := range next.Groups {
+			if g.Leader == w.Groups[i].Leader {
+				continue
+			} else if pinned[i] {
+				t.Fatalf("in round %d, group %d has moved again", round, i)
+			}
+			pinned[i] = true
+		}
+		w.Map = next
+	}
+	if len(pinned) == 0 {
+		t.Error("nothing has moved")
+	}
+}
+
 func TestTheNodesThatTakeOverAreRelievedInTheirTurn(t *testing.T) {
 	t.Run("from sick disks", func(t *testing.T) { checkRelief(t, sickDisk) })
 	t.Run("from CPU steal", func(t *testing.T) { checkRelief(t, starved) })
@@ -127,14 +172,6 @@ func checkRelief(t *testing.T, strain Strain) {
 			if strain == sickDisk && w.Node(g.Leader).Slow && slices.ContainsFunc(g.Members, func(m Member) bool { return !w.Node(m.Address).Slow }) {
 				t.Errorf("seed %d: shard %d is led by a slow node", seed, i)
 			}
-		}
-	}
-}
-
-func TestAClusterIsOverloadedWhenMostNodesAre(t *testing.T) {
-	for idle, want := range map[[3]float64]bool{{0.1, 0.1, 0.9}: true, {0.1, 0.5, 0.9}: false, {0, 0, 0}: false} {
-		if got := Overloaded(map[string]Strain{"a": {Idle: idle[0]}, "b": {Idle: idle[1]}, "c": {Idle: idle[2]}}); got != want {
-			t.Errorf("with %v idle, Overloaded is %v", idle, got)
 		}
 	}
 }

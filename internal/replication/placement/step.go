@@ -137,17 +137,28 @@ func Step(m *Map, view View) *Map {
 
 // chooseLeaders leaves a quiet cluster's leaders alone unless its members have changed, since they may
 // have been placed for the traffic that is to come back. A node that has ceased to be slow gets its share back at
-// once: while the others are overloaded no traffic is measured, and that is when they need it most.
+// once. While some node is full, leaders are moved only for that, or to relieve it.
 func (p *planner) chooseLeaders(reshaped bool) {
-	b := byTraffic(p.Map, p.view.Traffic)
+	b := byTraffic(p.Map, p.view.Traffic, p.view.Costs)
 	quiet := b == nil
 	if quiet {
 		b = byCount(p.Map)
 	}
 	b.fill()
-	recovered := p.view.Strains != nil && b.review(p.view.Strains)
+	if !quiet || !reshaped {
+		b.pinned = p.view.Pinned
+	}
+	var recovered []string
+	if p.view.Strains != nil {
+		recovered = b.review(p.view.Strains)
+	}
 	switch {
-	case quiet && reshaped || recovered:
+	case quiet && reshaped:
+		b.even()
+	case recovered != nil && Full(p.Map, p.view) != nil:
+		b.giveBack(recovered)
+	case relieveFull(p.Map, p.view):
+	case recovered != nil:
 		b.even()
 	case !quiet && p.view.Measured:
 		b.relieve()

@@ -36,10 +36,15 @@ type GroupView struct {
 type View struct {
 	Nodes  map[string]NodeView
 	Groups map[int]GroupView
-	// Traffic is each group's commands a second, or nil. Measured is set in the first view that has it,
-	// and only then are leaders moved for its sake.
+	// Traffic is each group's usual work a second, and Costs are the nodes' usual costs, or both are nil: see [Meter]. Measured is
+	// set in the first view that has them, and only then are leaders moved for their sake.
 	Traffic  []int
+	Costs    map[string]float64
 	Measured bool
+	// Recent is the load of the last few seconds. It is given once a second while some node may be full.
+	Recent *Load
+	// Pinned are the groups whose leader has changed too lately to be moved for the sake of load.
+	Pinned map[int]bool
 	// Strains say how each live node is faring. They are given only now and then, and only then are leaders
 	// moved for their sake.
 	Strains map[string]Strain

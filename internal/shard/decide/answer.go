@@ -73,7 +73,7 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 	var p pass
 	do, lease := d.backlogs.inOrder(ctx, q, planned, do)
 	err := d.inTurn(ctx, workplace{shard, planned.spaces, do, planned.holdsStages}, q, planned.bytes, func(txs []*lead.Tx) (time.Duration, error) {
-		p = pass{plan: planned, totals: totals{core: pause.Yielder{Lease: lease}, today: d.meter.Add(now, shard, q.Subject, 0)}}
+		p = pass{plan: planned, totals: totals{core: pause.Yielder{Lease: lease, IsUrgent: planned.holdsStages}, today: d.meter.Add(now, shard, q.Subject, 0)}}
 		if mayBegin != nil && !mayBegin(txs) {
 			return 0, nil
 		}

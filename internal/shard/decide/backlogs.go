@@ -29,14 +29,15 @@ type backlogs struct {
 
 // inOrder returns a doer that waits for its turn first, if the plan is a large part of a backlog. It waits before its transaction, where it
 // holds up nobody else. A push that will have to wait for its space anyway joins no line, so a busy space keeps no core idle.
+// Nor does a share for which other spaces are staged. But either counts against the cores once it begins.
 func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) (doer, *pause.Lease) {
-	if q.Backlog == 0 || p.bytes < quota.LargeValueBytes || p.holdsStages {
+	if q.Backlog == 0 || p.bytes < quota.LargeValueBytes {
 		return do, nil
 	}
 	lease, rank := b.cores.NewLease(), pause.Arrival()+int64(min(time.Duration(q.Backlog)*patiencePerEdit, maxPatience))
 	return func(work func([]*lead.Tx) error) error {
 		defer lease.End()
-		if !b.begun.has(p.spaces[0]) {
+		if !p.holdsStages && !b.begun.has(p.spaces[0]) {
 			if err := lease.Await(ctx, rank, readyTerm); err != nil {
 				return err
 			}
@@ -50,3 +51,6 @@ func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) (d
 		})
 	}, lease
 }
+
+// HasBacklogsWaiting reports whether some push waits for a core.
+func (d *Decider) HasBacklogsWaiting() bool { return d.backlogs.cores.AreAwaited() }

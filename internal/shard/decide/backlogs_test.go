@@ -28,13 +28,17 @@ func withCrowd(t *testing.T, test func(*crowd)) {
 }
 
 func (c *crowd) send(space string, backlog uint32, wait time.Duration) {
+	c.sendPlan(&plan{spaces: []string{space}, bytes: quota.LargeValueBytes}, backlog, wait)
+}
+
+func (c *crowd) sendPlan(p *plan, backlog uint32, wait time.Duration) {
 	c.all.Go(func() {
-		do, _ := c.inOrder(c.Context(), &Request{Backlog: backlog}, &plan{spaces: []string{space}, bytes: quota.LargeValueBytes}, func(work func([]*lead.Tx) error) error {
+		do, _ := c.inOrder(c.Context(), &Request{Backlog: backlog}, p, func(work func([]*lead.Tx) error) error {
 			time.Sleep(wait)
 			return work(nil)
 		})
 		must.Do(c.T, do(func([]*lead.Tx) error {
-			c.order = append(c.order, space)
+			c.order = append(c.order, p.spaces[0])
 			time.Sleep(100 * time.Millisecond)
 			return nil
 		}))
@@ -66,6 +70,20 @@ func TestPushesThatWaitForABusySpaceKeepTheCoreFromOthersOnlyOnce(t *testing.T) 
 		c.send("other", 600, 0)
 		if time.Sleep(2 * readyTerm); !slices.Equal(c.order, []string{"other"}) {
 			c.Errorf("after %v, these had begun: %v", time.Since(began), c.order)
+		}
+		c.all.Wait()
+	})
+}
+
+func TestAShareThatHoldsStagesTakesACoreWithoutWaitingForOne(t *testing.T) {
+	withCrowd(t, func(c *crowd) {
+		c.send("first", 600, 0)
+		time.Sleep(50 * time.Millisecond)
+		c.sendPlan(&plan{spaces: []string{"share"}, bytes: quota.LargeValueBytes, holdsStages: true}, 2000, 0)
+		c.send("next", 100, 0)
+		time.Sleep(75 * time.Millisecond) // the first has ended, and the share has not
+		if synctest.Wait(); !slices.Equal(c.order, []string{"first", "share"}) {
+			c.Errorf("these had begun: %v", c.order)
 		}
 		c.all.Wait()
 	})

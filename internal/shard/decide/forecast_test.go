@@ -9,7 +9,9 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -21,15 +23,35 @@ func TestResolvingAheadGivesTheResultsOfTheFullSteps(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			quotas := quota.Quotas{Record: seed % 2 * (200 + 10*(seed%40))} // which rejects edits after they have been resolved
-			ahead, full := newRig(t, quotas), newRig(t, quotas)
+			ahead, batched, full := newRig(t, quotas), newRig(t, quotas), newRig(t, quotas)
 			ahead.decider.AlwaysForecast()
+			batched.decider.AlwaysBatch()
 			full.decider.TakeFullSteps()
-			got, want := ahead.raceBacklogs(seed), full.raceBacklogs(seed)
+			got, gotBatched, want := ahead.raceBacklogs(seed), batched.raceBacklogs(seed), full.raceBacklogs(seed)
 			for i := range want {
 				ahead.expect(got[i], want[i])
+				batched.expect(gotBatched[i], want[i])
 			}
 		})
 	}
+}
+
+// Otherwise a run that stops at each moved record would resolve all of its rest again each time.
+func TestABatchEndsAtAnOpOnARecordThatMoves(t *testing.T) {
+	r := newRig(t, quota.Default)
+	still, left, guest := lens.Address{Key: r.key("still")}, lens.Address{Key: r.key("left")}, lens.Address{Key: r.key("still"), Home: "south:crew"}
+	r.Do(crew, func(tx *lead.Tx) { seat.Put(tx, left.Key, seat.Seat{Bound: true}) })
+	var got []bool
+	r.Do(crew, func(tx *lead.Tx) {
+		got = nil
+		for _, op := range []lens.Op{
+			{Address: still, Parents: []lens.Parent{{Address: still}}},
+			{Address: left}, {Address: guest}, {Address: still, Parents: []lens.Parent{{Address: left}}}, {Address: still, Transfer: new(lens.Transfer)},
+		} {
+			got = append(got, decide.EndsBatch(tx, &op))
+		}
+	})
+	r.expect(got, []bool{false, true, true, true, true})
 }
 
 // raceBacklogs returns the result of each edit in the log.

@@ -3,6 +3,7 @@ package decide
 import (
 	"cmp"
 	"iter"
+	"reflect"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -279,7 +280,7 @@ func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
 		if code := w.holdOfCreate(e, e.missing); code == lens.RuleUndecided {
 			return rejection(code, "it depends on an earlier edit, which the rules cannot judge yet")
 		} else if code != "" {
-			return &lens.Error{Code: problem.Code, Reason: lens.AwaitsReturn + problem.Reason}
+			return heldForReturn(problem)
 		}
 	} else if problem.Code == lens.RuleRefused && w.hasPassedRules() {
 		e.missing = resolve.AnyReturn
@@ -290,8 +291,21 @@ func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
 // hasPassedRules reports whether the edit says that it was applied before a restore, and the rules are still those of the backup.
 // If they refuse it now, an edit on which it rested may have yet to return.
 func (w *work) hasPassedRules() bool {
-	isNew := func(e schema.Entry) bool { return e.Kind == schema.SetRules && uint64(e.Time) >= w.tx.Epoch() }
-	return w.hasReturned() && resolve.WasApplied(&w.edit.Ops[0]) && !slices.ContainsFunc(w.tx.Translator().Catalog().Entries(), isNew)
+	return w.hasReturned() && resolve.WasApplied(&w.edit.Ops[0]) && !hasNewRules(w.tx.Translator().Catalog(), w.tx.Epoch())
+}
+
+// hasNewRules reports whether a catalog's rules have changed in an epoch. To confirm a backup's scopes is no change.
+func hasNewRules(catalog *schema.Catalog, epoch uint64) bool {
+	var last *schema.Rules
+	for _, e := range catalog.Entries() {
+		if e.Kind != schema.SetRules {
+			continue
+		} else if uint64(e.Time) >= epoch && !reflect.DeepEqual(e.Rules, last) {
+			return true
+		}
+		last = e.Rules
+	}
+	return false
 }
 
 // holdOfCreate returns the code of a held edit before this one that would create a record, or "".

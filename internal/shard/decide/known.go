@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -19,9 +20,9 @@ type knownRecord struct {
 	isExact bool
 }
 
-func (w *work) recollect(cursor lens.Cursor) *lens.Past {
+func (w *work) recollect(cursor lens.Cursor) *lower.Past {
 	k := known{present{w}, cursor, map[lens.Key]knownRecord{}}
-	return &lens.Past{Space: k, IsExact: func(key lens.Key) bool { return k.find(key).isExact }}
+	return &lower.Past{Space: k, IsExact: func(key lens.Key) bool { return k.find(key).isExact }}
 }
 
 func (w *work) former(holder lens.Key, _ lens.Name) iter.Seq[[]lens.Cell] {

@@ -63,3 +63,19 @@ func TestAFoldDropsTheMarksOfAnImportAndKeepsThoseOfWork(t *testing.T) {
 		t.Errorf("the marks take %d bytes after the import, and %d after the edits", imported, edited)
 	}
 }
+
+// To make them again, a leader would read the whole tail and derive every head, while the crew waited.
+func TestAFoldKeepsTheMarksOfACrewThatHasCreatedMostOfItsRecordsAndEditsThem(t *testing.T) {
+	const records = 200
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	var edits []*pending.Edit
+	for i := range records {
+		id := fmt.Sprint("j", i)
+		edits = append(edits, ana.edit(create(id, `"title": "Pump"`)), ana.edit(update(id, `"title": "Valve"`)), ana.edit(update(id, `"title": "Main"`)))
+	}
+	ana.push(edits...)
+	if r.Fold(crew); r.Leader.MemoBytes() < 100*records {
+		t.Errorf("the marks take only %d bytes", r.Leader.MemoBytes())
+	}
+}

@@ -14,6 +14,7 @@ import (
 // A device that goes to and fro between spaces sends many short runs. One pass decides them in their order, with a transaction open on
 // each space, and those take effect together. It stops at the first edit that it cannot decide, so what is decided is always the front
 // of the device's queue (P5). The short runs that continue each other in a space are joined, so that they become one change in its log.
+// Those that are the stretches of a weave's run are joined into that run again, which is logged and echoed as its device packed it.
 
 const (
 	// maxJoinedBytes is the size of the largest run that is joined to others. A longer one is logged and echoed as it came.
@@ -83,7 +84,7 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 		if p.bytes += run.Bytes(); at < 0 {
 			at, p.spaces, latest = len(p.spaces), append(p.spaces, name), append(latest, -1)
 		}
-		if t := latest[at]; t >= 0 && t != p.steps[i-1].track && q.isPlain(run) && p.tracks[t].isContinuedBy(run, bodies) {
+		if t := latest[at]; t >= 0 && q.isPlain(run) && p.tracks[t].isContinuedBy(run, bodies, t == p.steps[i-1].track) {
 			p.steps = append(p.steps, step{t, p.tracks[t].Count(), run.Count()})
 			p.tracks[t].join(bodies)
 		} else {
@@ -92,10 +93,7 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 		}
 	}
 	for i := range p.tracks {
-		if t := &p.tracks[i]; t.isJoined() {
-			t.bodies = wire.EditsOf(t.Count(), strings.Join(t.rows, ""))
-			t.Edits = space.PackLarge(t.bodies) // which would otherwise be done in the transaction
-		}
+		p.tracks[i].pack()
 	}
 	if len(p.steps) == 0 {
 		return nil
@@ -129,9 +127,27 @@ func (t *track) appendRows(rows []string) []string {
 
 func (t *track) isJoined() bool { return len(t.rows) > 0 }
 
-func (t *track) isContinuedBy(run *Run, bodies wire.Edits) bool {
-	isShort := max(t.bodies.Size(), bodies.Size()) <= maxJoinedBytes // until the plan is complete, the track has only its first bodies
-	return isShort && t.isFollowedBy(run)
+// isContinuedBy reports whether a run is to be joined to the track. isAdjacent says that no other run lies between them.
+func (t *track) isContinuedBy(run *Run, bodies wire.Edits, isAdjacent bool) bool {
+	if run.beginsWhole() || !t.isFollowedBy(run) {
+		return false
+	} else if t.beginsWhole() {
+		return t.Count() < t.Whole.Count
+	}
+	return !isAdjacent && max(t.bodies.Size(), bodies.Size()) <= maxJoinedBytes // until it is packed, the track has only its first bodies
+}
+
+// pack gives a complete track its bodies, and the edits to log. Those would otherwise be packed in the transaction.
+func (t *track) pack() {
+	if t.isJoined() {
+		t.bodies = wire.EditsOf(t.Count(), strings.Join(t.rows, ""))
+	}
+	if t.Count() == t.Whole.Count {
+		t.Run = new(*t.Run)
+		t.Edits = t.Whole
+	} else if t.isJoined() {
+		t.Edits = space.PackLarge(t.bodies)
+	}
 }
 
 // isFollowedBy reports whether a run could have been the end of the track's.

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -48,9 +49,9 @@ type Lowering struct {
 	// Records has the present state, with every earlier edit. It is valid only during the call, and nothing may change its records.
 	Records lens.Space
 	// Past returns those records as the writer knew them, if it had read up to a cursor. The same holds of it.
-	Past func(lens.Cursor) *lens.Past
+	Past func(lens.Cursor) *lower.Past
 	// History tells of the records' histories, and of the writer's unapplied edits.
-	History lens.History
+	History lower.History
 	// View gives the catalog, the seats and other rows. Its log and its records may lack the latest edits of the run.
 	View  *space.View
 	Seats *seat.Index
@@ -85,7 +86,7 @@ func (w *work) lower(e *edit) *lens.Error {
 	e.lowering = &Lowering{
 		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, WentTo: w.wentTo, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
 		Text: text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
-		KeptText: func() string { return text }, Past: w.recollect, History: lens.History{Former: w.former, Departed: w.departed, Unapplied: w.unapplied},
+		KeptText: func() string { return text }, Past: w.recollect, History: lower.History{Former: w.former, Departed: w.departed, Unapplied: w.unapplied},
 	}
 	ops, err := w.config.Lower(e.lowering)
 	if err == nil {

@@ -39,6 +39,9 @@ type Run struct {
 	Carried []wire.Verdict
 	// Visits is empty unless the run is late: see late.go. It then has one for each edit.
 	Visits []Visit
+	// Whole is empty unless the run is the first stretch of a longer one in a [wire.Weave]. It then has that one's edits, as its device packed them.
+	// No other edit of the request has the space, writer and number of one of those. So runs with their numbers have their bodies.
+	Whole wire.Edits
 }
 
 // A Redo says which kept edit a run decides again.
@@ -93,7 +96,7 @@ func (run *Run) Count() int { return max(run.Edits.Count, len(run.Drafts)) }
 // Slice returns the edits from one index up to another as a run of their own.
 func (run *Run) Slice(from, to int) (Run, error) {
 	part := *run
-	part.Before, part.Carried, part.Visits = nil, nil, nil
+	part.Before, part.Carried, part.Visits, part.Whole = nil, nil, nil, wire.Edits{}
 	if part.Seq += uint64(from); len(run.Drafts) > 0 {
 		part.Drafts = run.Drafts[from:to]
 		return part, nil
@@ -153,7 +156,7 @@ type Request struct {
 	Runs    []Run
 	// Backlog is 0, or about how many edits a device has come back with, of which these are some. It only sets the order of work.
 	Backlog uint32
-	// IsPatient says that the device is not waiting for these verdicts to send more: see [lead.Leader.DoPatiently].
+	// IsPatient says that the request is one of a burst: see [lead.Leader.DoPatiently].
 	IsPatient bool
 	// Visit is nil unless the request is one edit whose records the sender has looked for.
 	Visit *Visit
@@ -196,6 +199,7 @@ const (
 	backlogTag    = 7 // [Request.Backlog]
 	patientTag    = 8 // [Request.IsPatient]
 	movedTag      = 4 // [Request.Moved]
+	wholesTag     = 9 // [Run.Whole]
 	inheritedTag  = 1 // [Reply.IsInherited]
 )
 
@@ -211,7 +215,7 @@ func appendFlag(b []byte, tag uint64, isSet bool) []byte {
 func (q *Request) Encode() []byte {
 	size := 256 + len(q.Claims)
 	for i := range q.Runs {
-		size += 256 + q.Runs[i].Edits.PackedSize()
+		size += 256 + q.Runs[i].Edits.PackedSize() + q.Runs[i].Whole.PackedSize()
 	}
 	b := wire.AppendUint(q.Caller.append(make([]byte, 0, size)), q.AppVersion)
 	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, q.Unmetered), q.OnlyNew), q.Runs, (*Run).append)
@@ -227,7 +231,7 @@ func (q *Request) Encode() []byte {
 		b = wire.AppendString(wire.AppendUint(b, backlogTag), wire.Freeze(wire.AppendUint(nil, q.Backlog)))
 	}
 	b = appendFlag(b, patientTag, q.IsPatient)
-	return appendMoved(appendLate(b, q.Runs), &q.Moved)
+	return appendMoved(appendLate(appendWholes(b, q.Runs), q.Runs), &q.Moved)
 }
 
 // append appends all but the later fields.
@@ -268,7 +272,7 @@ func (q *Request) decode(encoded []byte) error {
 			q.IsPatient = true
 		case tag == movedTag:
 			q.Moved = readMoved(field)
-		case tag == lateTag && q.readLate(field) != nil:
+		case tag == lateTag && q.readLate(field) != nil, tag == wholesTag && q.readWholes(field) != nil:
 			r.Fail()
 		}
 	}

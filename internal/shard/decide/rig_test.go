@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -58,8 +59,8 @@ func lowerJSON(l *decide.Lowering) ([]lens.Op, error) {
 	if err := json.Unmarshal([]byte(l.Text), &named); err != nil {
 		return nil, err
 	}
-	author := lens.Author{Version: l.Stamp.Version, Space: l.Records, Seed: l.Stamp.Position, Program: true, AfterRejection: l.AfterRejection}
-	ops, _, err := l.View.Translator().Lower(&author, named)
+	author := lower.Author{Version: l.Stamp.Version, Space: l.Records, Seed: l.Stamp.Position, Program: true, AfterRejection: l.AfterRejection}
+	ops, _, err := lower.Edit(l.View.Translator(), &author, named)
 	return ops, err
 }
 

@@ -32,9 +32,9 @@ type work struct {
 	// conflicted has the moved records on which the work has opened conflicts, each with the position of the first.
 	conflicted map[lens.Key]uint64
 	hasNotices bool // for other spaces
-	// isForecast says that other goroutines are resolving the rest of the run, and its sequels.
-	isForecast bool
-	sequel     *track
+	// ahead says how the marks' present forecasts, if there are any, are resolved.
+	ahead  foresight
+	sequel *track
 	// applied counts its edits, and resolved those of them that took the full steps.
 	applied, resolved uint64
 
@@ -77,8 +77,9 @@ type progress struct {
 	known, inherited []wire.Verdict
 	// fresh are the verdicts that have no receipts yet.
 	fresh []wire.Verdict
-	// mayForecast says that a forecast is to begin with the next edit that is applied.
-	mayForecast bool
+	// foresight says how its later writes are to be resolved ahead, and batchEnd is the index of the last edit of its last batch.
+	foresight foresight
+	batchEnd  int
 	// isShared says that the times of its edits are to be kept: see shared_writers.go.
 	isShared bool
 }
@@ -173,7 +174,7 @@ func (w *work) beginRun(bodies wire.Edits) bool {
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
 	w.log.begin(run, "")
-	w.mayForecast = !w.isForecast && w.isWorthAForecast()
+	w.foresight = w.chooseForesight()
 	return true
 }
 
@@ -204,10 +205,8 @@ func (w *work) decideNext(count int) {
 			}
 		}
 		w.decided, w.afterRejection = wire.AddVerdict(w.decided, e.verdict), w.afterRejection || e.verdict.Code != ""
-		if w.mayForecast && w.applied > applied { // so the run has passed the checks that hold for all of it
-			w.mayForecast, w.isForecast = false, true
-			rows := w.rows
-			w.marks.Forecast(w.stamp, w.sequel.appendRows([]string{rows.Rest()}), w.now, w.standing.rejected)
+		if w.applied > applied { // so the run has passed the checks that hold for all of it
+			w.lookAhead(e, end-1-w.index)
 		}
 	}
 }
@@ -256,28 +255,13 @@ func (w *work) endRun() wire.Outcome {
 		rs.save(w.tx, w.now)
 		w.written += quota.RunBytes
 	}
-	if w.sequel == nil {
+	if w.sequel == nil || w.ahead == inBatches {
 		w.endForecast()
 	}
 	if run.isLate() && w.isGuest() {
 		w.carryHome()
 	}
 	return wire.Outcome{Next: rs.next, Verdicts: w.decided}
-}
-
-// minForecastEdits is the shortest run for which it pays to start goroutines.
-const minForecastEdits = 64
-
-// isWorthAForecast reports whether other goroutines should help with the run. That takes more CPU in all, so they do only while others wait for the space.
-func (w *work) isWorthAForecast() bool {
-	return len(w.run.Drafts) == 0 && !w.isGuest() && !w.run.isLate() && !w.noShortcuts && (w.alwaysForecasts || w.run.Count() >= minForecastEdits && w.tx.IsAwaited())
-}
-
-// endForecast may be called at any time.
-func (w *work) endForecast() {
-	if w.isForecast {
-		w.reply.Work, w.isForecast = w.reply.Work+w.marks.EndForecast(), false
-	}
 }
 
 // A stretch is the consecutive edits of a run that have been decided, and have yet to be appended to the log as one change.

@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"crypto/sha256"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -21,21 +23,35 @@ import (
 // Moved says how the move that an edit asks for has ended. The zero Moved is about no edit.
 type Moved struct {
 	lens.Numbered
+	// Digest is the edit's [DigestOf]. A device chooses its numbers, and may give the same to an edit that has passed no rule.
+	Digest string
 	// Refusal has no code if the record has moved.
 	Refusal lens.Error
+}
+
+// DigestOf tells an edit of a run from any other with its number, even if their author wants them to be alike.
+func DigestOf(run *Run, body string) string {
+	sum := sha256.Sum256(wire.AppendString(wire.AppendUint(wire.AppendString(nil, run.Space), uint64(run.Version)), body))
+	return string(sum[:])
+}
+
+// isAbout reports whether the move was that of an edit, whose body must be as it came.
+func (m *Moved) isAbout(run *Run, e *edit) bool {
+	return m.Writer != 0 && m.Numbered == (lens.Numbered{Writer: run.Writer, Seq: e.seq}) && m.Digest == DigestOf(run, e.body)
 }
 
 func appendMoved(b []byte, m *Moved) []byte {
 	if m.Writer == 0 {
 		return b
 	}
-	field := wire.AppendString(wire.AppendString(wire.AppendUint(wire.AppendUint(nil, m.Writer), m.Seq), m.Refusal.Code), m.Refusal.Reason)
+	field := wire.AppendString(wire.AppendUint(wire.AppendUint(nil, m.Writer), m.Seq), m.Digest)
+	field = wire.AppendString(wire.AppendString(field, m.Refusal.Code), m.Refusal.Reason)
 	return wire.AppendString(wire.AppendUint(b, movedTag), wire.Freeze(field))
 }
 
 func readMoved(field string) Moved {
 	r := wire.NewReader(field)
-	return Moved{lens.Numbered{Writer: r.Uint(), Seq: r.Uint()}, lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}}
+	return Moved{lens.Numbered{Writer: r.Uint(), Seq: r.Uint()}, r.Text(), lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}}
 }
 
 // errMustMove ends step 1. It is never a verdict.
@@ -53,8 +69,7 @@ func (w *work) transfer() *lens.Transfer {
 
 // hasMoved reports whether this very edit has passed step 1, and its move has then succeeded.
 func (w *work) hasMoved(e *edit) bool {
-	moved := &w.request.Moved
-	return moved.Numbered == (lens.Numbered{Writer: w.run.Writer, Seq: e.seq}) && moved.Refusal.Code == "" && w.transfer() != nil
+	return e.hasMoveEnded && w.request.Moved.Refusal.Code == ""
 }
 
 // checkTransfer returns nil if an edit that could otherwise be applied waits for no move.
@@ -64,10 +79,10 @@ func (w *work) checkTransfer(e *edit, out *resolve.Outcome) *lens.Error {
 		return nil
 	}
 	moved, isThere := w.request.Moved, transfer.To == w.tx.Name()
-	switch hasEnded := moved.Numbered == (lens.Numbered{Writer: w.run.Writer, Seq: e.seq}); {
-	case hasEnded && moved.Refusal.Code != "" && (!isThere || transfer.CutOff):
+	switch {
+	case e.hasMoveEnded && moved.Refusal.Code != "" && (!isThere || transfer.CutOff):
 		return &moved.Refusal
-	case hasEnded, isThere && !transfer.CutOff:
+	case e.hasMoveEnded, isThere && !transfer.CutOff:
 		return nil
 	case !w.config.Leader.MayBatch():
 		return rejection(lens.Invalid, "a move can be queued only once every node of the cluster has been upgraded")

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 const maxUnappliedEdits, recentEdits = 64, 4096
 
 // unapplied returns the ops of the program's held edits that name a record, and perhaps those of its latest rejected edits, in order.
-func (w *work) unapplied(record lens.Key, rejected bool) (all []lens.Unapplied) {
+func (w *work) unapplied(record lens.Key, rejected bool) (all []lower.Unapplied) {
 	var positions []uint64
 	if w.holdsAny() {
 		for row := range w.tx.Rows(HeldRows, seat.ChangerRows(record)+space.Number(ProgramOf(w.request.Subject, w.request.Author)), "") {
@@ -36,7 +37,7 @@ func (w *work) unapplied(record lens.Key, rejected bool) (all []lens.Unapplied) 
 		}
 		stamp := lens.Stamp{Position: lens.PendingPosition + position, Version: kept.Version, Op: lens.OpKey{Writer: kept.Writer, Seq: kept.Seq}}
 		for i := range ops {
-			all = append(all, lens.Unapplied{Op: ops[i], Stamp: stamp.Of(&ops[i], i)})
+			all = append(all, lower.Unapplied{Op: ops[i], Stamp: stamp.Of(&ops[i], i)})
 		}
 	}
 	return all

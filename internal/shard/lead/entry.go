@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -17,7 +16,7 @@ import (
 
 // Each entry of the Raft log costs messages and wake-ups on every replica, whatever its size. So while a shard has some small entries
 // in flight, further small rounds gather in one, which leaves as soon as one of those is done. On a quiet shard none waits.
-// An entry of patient work also gathers until its beat: see beat.go.
+// A busy gateway starts patient work in bursts, so an entry that begins with such work gathers for long enough to take the rest.
 const (
 	// partBytes is the size of the parts in which a large transaction is proposed.
 	partBytes = 4 << 20
@@ -26,6 +25,8 @@ const (
 	// An entry gathers rounds while sharedInFlight others are in flight, but for no longer than maxGathering.
 	sharedInFlight = 2
 	maxGathering   = 10 * time.Millisecond
+	// burstTime is about how long a node takes to compute a burst.
+	burstTime = 3 * time.Millisecond
 )
 
 // An outbox is a shard's shared entries. It is guarded by Leader.mu.
@@ -41,14 +42,11 @@ type entry struct {
 	batch  command.Batch
 	bytes  int
 	due    chan struct{} // is closed when it has stopped gathering
-	// beat is zero unless it is to gather until then, however few others are in flight.
-	beat time.Time
 }
 
 // commit proposes the transactions of a round, and ends it. It may leave both to another round's goroutine.
 func (l *Leader) commit(r *round, all []*command.Transaction) {
 	if r.mayFly() {
-		l.awaitBeat(r)
 		l.takeOff(r, all)
 		l.end(r, l.proposeAlone(r.replica.ID, r.epoch, proposalOf(all)))
 		return
@@ -84,12 +82,8 @@ func (l *Leader) share(shard uint32, e *entry) {
 		box = new(outbox)
 		l.outboxes[shard] = box
 	}
-	e.beat = l.beatOf(e.rounds[0])
 	if g := box.gathering; g != nil && g.epoch == e.epoch && g.bytes+e.bytes <= sharedBytes {
 		g.rounds, g.batch, g.bytes = append(g.rounds, e.rounds...), append(g.batch, e.batch...), g.bytes+e.bytes
-		if e.beat.IsZero() {
-			box.hurry()
-		}
 		l.mu.Unlock()
 		return
 	}
@@ -116,8 +110,8 @@ func (l *Leader) share(shard uint32, e *entry) {
 func (l *Leader) gather(box *outbox, e *entry) {
 	box.gathering, e.due = e, make(chan struct{})
 	limit := maxGathering
-	if !e.beat.IsZero() {
-		limit = time.Until(e.beat)
+	if e.isPatient() {
+		limit = l.burstTime
 	}
 	l.mu.Unlock()
 	pause.Until(l.ctx, limit, e.due)
@@ -127,22 +121,9 @@ func (l *Leader) gather(box *outbox, e *entry) {
 }
 
 // hasRoomFor reports whether an entry need gather no longer.
-func (box *outbox) hasRoomFor(e *entry) bool { return e.beat.IsZero() && box.inFlight < sharedInFlight }
+func (box *outbox) hasRoomFor(e *entry) bool { return !e.isPatient() && box.inFlight < sharedInFlight }
 
-// hurry stops the entry that is gathering from waiting for a beat.
-func (box *outbox) hurry() {
-	box.gathering.beat = time.Time{}
-	if box.hasRoomFor(box.gathering) {
-		box.depart()
-	}
-}
-
-// hurry keeps a round of a shard from waiting for a beat, if it has begun to. The caller holds l.mu.
-func (l *Leader) hurry(shard uint32, r *round) {
-	if box := l.outboxes[shard]; box != nil && box.gathering != nil && slices.Contains(box.gathering.rounds, r) {
-		box.hurry()
-	}
-}
+func (e *entry) isPatient() bool { return e.rounds[0].first.isPatient }
 
 // depart sends the entry that is gathering, if there is one.
 func (box *outbox) depart() {

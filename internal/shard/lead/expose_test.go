@@ -14,9 +14,14 @@ func (l *Leader) Transact(shard uint32, name string, work func(*Tx) error) bool 
 	return len(r.ran) == 2
 }
 
-// Crowd makes the node count as crowded, with beats so far apart. It must be called before there is any work.
-func (l *Leader) Crowd(beatInterval time.Duration) {
-	l.config.IsCrowded, l.beatInterval = func() bool { return true }, beatInterval
+// SetBurstTime must be called before there is any work.
+func (l *Leader) SetBurstTime(d time.Duration) { l.burstTime = d }
+
+// Depart ends the gathering of a shard's entry.
+func (l *Leader) Depart(shard uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.outboxes[shard].depart()
 }
 
 // Gathered returns how many rounds are in the entry that a shard is gathering.

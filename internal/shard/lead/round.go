@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -24,8 +25,8 @@ const (
 	awaitedAfter = 25 * time.Millisecond
 	// maxStale is how many times work is computed again because the space has changed, before its caller is told to come back.
 	maxStale = 8
-	// maxIdleWorkers is how many goroutines are kept for rounds. A new one would first have to grow a deep stack.
-	maxIdleWorkers = 64
+	// idleWorkersPerCore is how many goroutines are kept for rounds, which come in bursts. A new one would first have to grow a deep stack.
+	idleWorkersPerCore = 64
 )
 
 // computing paces rounds, since thousands of spaces may have work at once.
@@ -46,7 +47,7 @@ type round struct {
 	isAwaiting bool
 	// flight is nil until it has let go of its spaces early. It may then use their queues only under Leader.mu.
 	flight *flight
-	// nudged is nil until it has waited for a flight or a beat. It is then sent to when a job arrives, and is guarded by Leader.mu.
+	// nudged is nil until it has waited for a flight. It is then sent to when a job arrives, and is guarded by Leader.mu.
 	nudged chan struct{}
 }
 
@@ -65,10 +66,11 @@ func (l *Leader) start(first *job) {
 // work plays a round, and then any that it is given while it is idle.
 func (l *Leader) work(r *round) {
 	prefetch.Stack()
+	mostIdle := idleWorkersPerCore * runtime.GOMAXPROCS(0)
 	for next := make(chan *round, 1); r != nil; r = <-next {
 		l.play(r)
 		l.mu.Lock()
-		if l.ctx.Err() == nil && len(l.workers) < maxIdleWorkers {
+		if l.ctx.Err() == nil && len(l.workers) < mostIdle {
 			l.workers = append(l.workers, next)
 		} else {
 			close(next)

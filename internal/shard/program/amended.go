@@ -5,6 +5,7 @@ import (
 	"reflect"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 )
 
 var errUnknownLenses = &lens.Error{Code: lens.Invalid, Reason: "a lens has been amended, and this edit's cursor does not say whether it was read before that, " +
@@ -12,27 +13,27 @@ var errUnknownLenses = &lens.Error{Code: lens.Invalid, Reason: "a lens has been 
 
 // lowerAsRead makes a program's ops, comparing its values with those that the lenses of its read had shown.
 // A bare position does not say which those were, and nor does a cursor of release 0.3. The edit is then refused if that matters.
-func (l *lowering) lowerAsRead(author *lens.Author, named []lens.NamedOp) (ops []lens.Op, from []int, err error) {
+func (l *lowering) lowerAsRead(author *lower.Author, named []lens.NamedOp) (ops []lens.Op, from []int, err error) {
 	if author.Past == nil {
-		return l.t.Lower(author, named)
+		return lower.Edit(l.t, author, named)
 	}
 	if l.draft.Catalog != 0 {
 		for former := range l.t.Replaced(l.draft.Catalog) {
 			author.Past.Lenses = former // the oldest comes last
 		}
-		return l.t.Lower(author, named)
+		return lower.Edit(l.t, author, named)
 	}
-	ops, from, err = l.t.Lower(author, named)
+	ops, from, err = lower.Edit(l.t, author, named)
 	if err != nil || !l.isAmended() {
 		return ops, from, err
 	}
 	for former := range l.t.Replaced(l.revisionAt(cmp.Or(l.withEpoch(l.draft.Likely), author.Cursor))) {
-		if !l.t.MayDependOnLenses(former, author, named) {
+		if !lower.MayDependOnLenses(l.t, former, author, named) {
 			continue
 		}
 		earlier := *author
-		earlier.Past = &lens.Past{Space: author.Past.Space, IsExact: author.Past.IsExact, Lenses: former}
-		if others, _, _ := l.t.Lower(&earlier, named); !reflect.DeepEqual(others, ops) {
+		earlier.Past = &lower.Past{Space: author.Past.Space, IsExact: author.Past.IsExact, Lenses: former}
+		if others, _, _ := lower.Edit(l.t, &earlier, named); !reflect.DeepEqual(others, ops) {
 			return nil, nil, errUnknownLenses
 		}
 	}

@@ -6,13 +6,14 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 )
 
 // putBack returns the ops that keep the writer's held edits from undoing this one. A value that a program only repeats is not written,
 // so it leaves no claim to which an earlier edit would give way. The edit is therefore lowered once more, against the records as its
 // own ops and the held writes would leave them. What it then writes to their fields, it writes now. A base says that a value was only
 // sent back, so an op with one puts back nothing.
-func (l *lowering) putBack(author lens.Author, named []lens.NamedOp, ops []lens.Op) (more []lens.Op) {
+func (l *lowering) putBack(author lower.Author, named []lens.NamedOp, ops []lens.Op) (more []lens.Op) {
 	held := map[lens.Key][]decide.HeldWrite{}
 	note := func(key lens.Key) {
 		if _, isKnown := held[key]; !isKnown {
@@ -45,9 +46,9 @@ func (l *lowering) putBack(author lens.Author, named []lens.NamedOp, ops []lens.
 		return later
 	}
 	if author.Space, author.Seed, author.OnlyNew = later(l.Records), author.Seed+1, false; author.Past != nil {
-		author.Past = &lens.Past{Space: later(author.Past.Space), IsExact: author.Past.IsExact, Lenses: author.Past.Lenses}
+		author.Past = &lower.Past{Space: later(author.Past.Space), IsExact: author.Past.IsExact, Lenses: author.Past.Lenses}
 	}
-	again, _, _ := l.t.Lower(&author, slices.DeleteFunc(slices.Clone(named), func(n lens.NamedOp) bool { return n.Base != nil || len(n.Set) == 0 }))
+	again, _, _ := lower.Edit(l.t, &author, slices.DeleteFunc(slices.Clone(named), func(n lens.NamedOp) bool { return n.Base != nil || len(n.Set) == 0 }))
 	for _, op := range again {
 		op.Create, op.Writes = false, slices.DeleteFunc(op.Writes, func(w lens.Write) bool {
 			slot := l.t.Slot(w.Slot)

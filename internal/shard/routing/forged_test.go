@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 )
 
@@ -55,7 +56,7 @@ func TestManySmallWritesOverALargeValueMakeOneConflict(t *testing.T) {
 	e := bo.next()
 	for _, title := range []string{"a", "b"} {
 		named := lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: map[string]any{"title": title}}
-		e.Ops = append(e.Ops, must.Get(n.Translator().Resolve(1, []lens.NamedOp{named}))...)
+		e.Ops = append(e.Ops, must.Get(lower.Resolve(n.Translator(), 1, []lens.NamedOp{named}))...)
 	}
 	e.Ops = slices.Repeat(e.Ops, 2048)
 	n.expect(bo.push(e), "ok")

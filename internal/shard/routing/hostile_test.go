@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -76,7 +77,7 @@ func TestAnEditGetsOneVerdictWhateverItsOpsSay(t *testing.T) {
 					var op lens.NamedOp
 					must.Do(t, json.Unmarshal([]byte(oneOf(dice, update("j", `"count": 3`), update("j", `"title": "`+id+`"`), create(id, `"parts": [{"sku": "a"}]`),
 						newPhoto(id, "j"), named("create", "readings", id, `"job": "j"`), named("update", "readings", "r", `"note": "a"`))), &op))
-					e.Ops = append(e.Ops, must.Get(n.Translator().Resolve(1, []lens.NamedOp{op}))...)
+					e.Ops = append(e.Ops, must.Get(lower.Resolve(n.Translator(), 1, []lens.NamedOp{op}))...)
 				}
 				for range 1 + dice.IntN(2) {
 					spoil(dice, &e.Ops[dice.IntN(len(e.Ops))], n.Translator().Catalog().Version(1))

@@ -18,7 +18,7 @@ import (
 
 const (
 	// itineraryLife is for how long an itinerary is used, once an edit has been decided under it.
-	itineraryLife = time.Second
+	itineraryLife = answerAfter
 	// maxFetchRounds is how many generations of new records have their seats fetched ahead.
 	maxFetchRounds = 3
 )
@@ -217,9 +217,11 @@ func (k *carrier) cut(run Run, want func(piece) bool) (isWhole bool, err error) 
 
 // nextPieces returns as many as could be decided at once.
 func (k *carrier) nextPieces() (pieces []piece, err error) {
-	bytes, hasTrail := 0, map[decide.WriterID]bool{}
+	bytes, hasTrail, maySpan := 0, map[decide.WriterID]bool{}, k.spans.areWorthTrying()
 	want := func(p piece) bool {
 		if len(pieces) == wire.MaxPushRuns || bytes >= stretchBytes {
+			return false
+		} else if !maySpan && len(pieces) > 0 && k.Of(p.Seat()) != k.Of(pieces[0].Seat()) { // or each commit would cut all the rest again
 			return false
 		}
 		if id := p.WriterID(); p.Seat() != p.Space && p.Before != nil {

@@ -10,15 +10,17 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-var lateHistories = flag.Int("late-histories", 25, "how many random histories of late edits are played both ways")
+var lateHistories = flag.Int("late-histories", 25, "how many random histories of late edits are played in each way")
 
 // beside is in the group of a.
 const beside = "a:other"
@@ -93,20 +95,33 @@ func TestLateEditsEndAlikeTogetherAndOneByOne(t *testing.T) {
 	for seed := range uint64(*lateHistories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			together, singly := playLateHistory(t, seed, false), playLateHistory(t, seed, true)
-			for i := range max(len(together), len(singly)) {
-				if i >= min(len(together), len(singly)) || together[i] != singly[i] {
-					t.Fatalf("after\n%s\ntogether:   %q\none by one: %q", strings.Join(singly[:i], "\n"), together[i:min(i+1, len(together))], singly[i:min(i+1, len(singly))])
+			singly := playLateHistory(t, seed, oneByOne)
+			for _, way := range []sending{together, woven} {
+				got := playLateHistory(t, seed, way)
+				for i := range max(len(got), len(singly)) {
+					if i >= min(len(got), len(singly)) || got[i] != singly[i] {
+						t.Fatalf("after\n%s\n%s: %q\n%s: %q", strings.Join(singly[:i], "\n"), way, got[i:min(i+1, len(got))], oneByOne, singly[i:min(i+1, len(singly))])
+					}
 				}
 			}
 		})
 	}
 }
 
+// A sending is a way to have a history's pushes decided.
+type sending string
+
+const (
+	oneByOne sending = "one by one"
+	together sending = "together"
+	woven    sending = "together, in a weave"
+)
+
 // A lateHistory is a tablet's backlog, with moves and colleagues' edits before and between its pushes.
 type lateHistory struct {
 	*node
 	*rand.Rand
+	way         sending
 	ana         *tablet
 	places      map[string]string // of the jobs
 	photos      [][2]string       // ana's, each with its job
@@ -120,10 +135,10 @@ type lateHistory struct {
 var lateSpaces = []string{a, beside, b, c}
 
 // playLateHistory returns every verdict, and all that the spaces hold in the end.
-func playLateHistory(t *testing.T, seed uint64, isGateShut bool) []string {
+func playLateHistory(t *testing.T, seed uint64, way sending) []string {
 	h := &lateHistory{node: newNode(t, 0), Rand: rand.New(rand.NewPCG(seed, 0)), places: map[string]string{}}
 	h.verdicts, h.lacksCreate = map[string]string{}, map[uint64]bool{}
-	h.isGateShut, h.changesUser = isGateShut, seed%3 == 0
+	h.way, h.isGateShut, h.changesUser = way, way == oneByOne, seed%3 == 0
 	h.rules(`{name: refuses, collection: jobs, on: update, fields: [risk], allow: "after.risk != 1"},
 		{name: holds, collection: jobs, on: update, fields: [risk], allow: "10 / (after.risk - 2) > -100"}`)
 	office := h.tablet("office", a)
@@ -229,7 +244,7 @@ func (h *lateHistory) push(edits []*pending.Edit) {
 		runs[len(runs)-1].Forbidden = isForbidden
 	}
 	h.tell("%s sends from %d in %d runs, forbidden: %v", h.ana.Subject, edits[0].Seq, len(runs), isForbidden)
-	verdicts := strings.Fields(codes(h.ana.submit(runs...)))
+	verdicts := strings.Fields(codes(h.submit(runs)))
 	for i, e := range edits {
 		name := fmt.Sprint(h.ana.Subject, " ", e.Seq)
 		if first, isRepeat := h.verdicts[name]; isRepeat && first != verdicts[i] && !h.changesUser {
@@ -244,6 +259,23 @@ func (h *lateHistory) push(edits []*pending.Edit) {
 		}
 	}
 	h.tell("%s", strings.Join(verdicts, " "))
+}
+
+func (h *lateHistory) submit(runs []routing.Run) []wire.Outcome {
+	if h.way != woven {
+		return h.ana.submit(runs...)
+	}
+	var unpacked []wire.Run
+	for _, run := range runs {
+		run.Edits = must.Get(run.Edits.Vet())
+		unpacked = append(unpacked, run.Run)
+	}
+	s := h.ana.Submission
+	s.Weave = new(wire.WeaveOf(unpacked, 3*unpacked[0].Edits.Size())) // so that some of its runs begin after an itinerary has been made
+	for _, head := range s.Weave.Heads() {
+		s.Runs = append(s.Runs, routing.Run{Run: head, Forbidden: runs[0].Forbidden})
+	}
+	return must.Get(h.Submit(h.Context(), s))
 }
 
 func (h *lateHistory) describe(name string) {

@@ -20,7 +20,7 @@ import (
 var (
 	ErrNoRecord  = errors.New("the record does not exist, is deleted, or has moved elsewhere")
 	ErrHasParent = errors.New("the record belongs to another: move that one")
-	ErrIDTaken   = errors.New("the other space has used its id for another record, or that of one of its children or of their other parents")
+	ErrIDTaken   = errors.New("the other space has had another record with the id of this one, of a child or of a child's other parent; even a delete does not free an id, so move it to another space, or leave it here")
 	ErrTooLarge  = errors.New("a move carries at most 65,536 records, which may take 32 MiB, or 64 MiB with their histories and conflicts")
 	ErrOverQuota = errors.New("the other space is full, or the subject has written its quota for today")
 )

@@ -15,7 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	server "github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
+	"github.com/shapeshift-sync/shapeshift/internal/services/scrub"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/births"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -24,6 +24,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -57,7 +58,7 @@ func startFolding(t *testing.T, size, shards int, publishes bool) []nodetest.Nod
 func (c *crews) write(ctx context.Context, client *routing.Client, i int) error {
 	c.made[i]++
 	create := lens.NamedOp{Op: "create", Collection: "inspections", ID: fmt.Sprint("r", c.made[i]), Set: map[string]any{"title": strings.Repeat("Boiler ", 40)}}
-	edit := wire.Edit{Ops: must.Get(client.Translator().Resolve(1, []lens.NamedOp{create}))}
+	edit := wire.Edit{Ops: must.Get(lower.Resolve(client.Translator(), 1, []lens.NamedOp{create}))}
 	run := routing.Run{Run: wire.Run{Space: c.names[i], Writer: 1, Seq: c.made[i], Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))}}
 	run.Fingerprint = client.Translator().Catalog().Version(1).Fingerprint
 	outcomes, err := client.Submit(ctx, routing.Submission{Author: "tablet", Caller: 1, Runs: []routing.Run{run, run}})

@@ -41,7 +41,7 @@ var transferCodes = map[move.Obstacle]lens.Code{move.IDTaken: lens.IDTaken, move
 // transfer has the record of the next edit moved, and notes how that has ended. It notes nothing if the edit must be tried again.
 func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
 	run := &k.rest[0]
-	op, err := transferOp(run)
+	op, body, err := transferOp(run)
 	if err != nil {
 		return err
 	}
@@ -51,12 +51,15 @@ func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
 	}
 	k.hasMetMove, k.found = true, nil
 	delete(k.itineraries, run.Space) // its visits to the record are about to fail
-	edit, order := lens.Numbered{Writer: run.Writer, Seq: run.Seq}, k.orderFor(run, op, places[0].Space)
+	order := k.orderFor(run, op, places[0].Space)
+	end := func(refusal lens.Error) {
+		k.moved = decide.Moved{Numbered: lens.Numbered{Writer: run.Writer, Seq: run.Seq}, Digest: decide.DigestOf(run, body), Refusal: refusal}
+	}
 	if order.From == order.To { // it has never left, or has come back
-		k.moved = decide.Moved{Numbered: edit}
+		end(lens.Error{})
 		return nil
 	} else if problem := k.mayMove(order.To, run.Space); problem != nil {
-		k.moved = decide.Moved{Numbered: edit, Refusal: *problem}
+		end(*problem)
 		return nil
 	}
 	answer, err := k.order(ctx, k.Account, order)
@@ -67,24 +70,25 @@ func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
 	} else if answer.Obstacle == move.Quarantined {
 		return obstacles[answer.Obstacle]
 	}
-	k.moved = decide.Moved{Numbered: edit, Refusal: refusalOf(&answer)}
+	end(refusalOf(&answer))
 	return nil
 }
 
-// transferOp returns the last op of a run's first edit.
-func transferOp(run *Run) (*lens.Op, error) {
+// transferOp returns the last op of a run's first edit, and that edit's body.
+func transferOp(run *Run) (_ *lens.Op, body string, _ error) {
 	bodies, err := run.Edits.After(0)
 	var edit wire.Edit
 	if err == nil {
-		err = edit.Decode(new(wire.NewReader(bodies.Joined())).Text())
+		body = new(wire.NewReader(bodies.Joined())).Text()
+		err = edit.Decode(body)
 	}
 	if err == nil && (len(edit.Ops) == 0 || edit.Ops[len(edit.Ops)-1].Transfer == nil) {
 		err = errors.New("a shard wants a move for an edit that asks for none")
 	}
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return &edit.Ops[len(edit.Ops)-1], nil
+	return &edit.Ops[len(edit.Ops)-1], body, nil
 }
 
 // orderFor returns the order for the first edit of a run, whose record has been found in a space.

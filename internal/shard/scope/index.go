@@ -100,6 +100,7 @@ type row struct {
 	asOf            uint64
 	size            int   // of the body, even then
 	until           int64 // when a root leaves devices, or 0
+	isInLog         bool  // [Index.keys] is known to say so
 }
 
 // An author is a device that has written to the space, or has conflicts there.

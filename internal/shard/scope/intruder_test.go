@@ -251,3 +251,75 @@ func TestReasonsAndNoticesNameNothingOfAnothersRecord(t *testing.T) {
 		t.Errorf("the reason is %q", v.Reason)
 	}
 }
+
+func TestTakingBackCountsAllOfOthersWork(t *testing.T) {
+	drill := item("drill", "Drill", "Secret")
+	for name, meanwhile := range map[string]func(*rig, intruder){
+		"an item has moved in": func(r *rig, _ intruder) {
+			r.office(r.change("jobs", "j-ana", "kit", nil, []any{drill}))
+			r.office(r.moveItem("j-ana", "j-bo", drill))
+		},
+		"a child has come and been deleted": func(r *rig, _ intruder) {
+			r.office(r.ops(newest, r.head(), `create readings gone {"job_id": "j-bo", "text": "Secret"}`)...)
+			r.office(r.ops(newest, r.head(), `delete readings gone`)...)
+		},
+		"a child has moved in": func(r *rig, _ intruder) { r.office(r.change("readings", "r-ana", "job_id", "j-ana", "j-bo")) },
+		"a grandchild is below a deleted child": func(r *rig, bo intruder) {
+			r.office(r.change("remarks", "m-bo", "text", nil, "Secret"))
+			bo.does("deleting the child", r.ops(newest, r.head(), `delete readings r-bo`)...)
+		},
+		"he has buried her words in the history": func(r *rig, bo intruder) {
+			r.office(r.change("jobs", "j-bo", "log", nil, "Secret"))
+			for i := range 1500 {
+				bo.try(r.change("jobs", "j-bo", "budget", nil, float64(i)))
+			}
+			bo.does("his words", r.change("jobs", "j-bo", "log", nil, "Mine"))
+		},
+	} {
+		for _, folds := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", folded: ", folds), func(t *testing.T) {
+				r, bo := newIntruder(t)
+				bo.does("giving it away", r.change("jobs", "j-bo", "assignee", "bo", "ana"))
+				if meanwhile(r, bo); folds {
+					r.Fold(depot)
+				}
+				bo.isRefused("taking it back", r.change("jobs", "j-bo", "assignee", "ana", "bo"))
+			})
+		}
+	}
+}
+
+func TestCreatingAnothersRecordAgainDoesNotMakeItHis(t *testing.T) {
+	create := func(r *rig, id string) lens.Op {
+		return r.ops(newest, r.head(), `create jobs `+id+` {"title": "Mine"}`)[0]
+	}
+	returned := func(epoch, position uint64) func(*rig, intruder, string) {
+		return func(r *rig, bo intruder, id string) {
+			op := create(r, id)
+			op.Again = &lens.Again{Key: lens.OpKey{Writer: 77, Seq: 1}, First: lens.Cursor{Epoch: epoch, Position: position}}
+			bo.does("the create", op)
+		}
+	}
+	for name, again := range map[string]func(*rig, intruder, string){
+		"plainly": func(r *rig, bo intruder, id string) { bo.does("the create", create(r, id)) },
+		"after deleting it": func(r *rig, bo intruder, id string) {
+			bo.does("the delete", r.ops(newest, r.head(), `delete jobs `+id)...)
+			bo.does("the create", create(r, id))
+		},
+		"as if first, in a lost history": returned(shardtest.FirstEpoch+9, 1),
+		"as if last, in a lost history":  returned(shardtest.FirstEpoch+9, 9000),
+		"as if first, in this history":   returned(shardtest.FirstEpoch, 1),
+	} {
+		for _, id := range []string{"j-ana", "draft"} {
+			t.Run(name+"/"+id, func(t *testing.T) {
+				r, bo := newIntruder(t)
+				r.office(r.ops(newest, r.head(), `create jobs draft {"notes": "Secret"}`)...)
+				again(r, bo, id)
+				bo.isRefused("taking it", r.change("jobs", id, "assignee", nil, "bo"))
+				r.Fold(depot)
+				bo.isRefused("taking it after a fold", r.change("jobs", id, "assignee", nil, "bo"))
+				bo.hasNoSecret()
+			})
+		}
+	}
+}

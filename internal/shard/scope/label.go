@@ -42,14 +42,13 @@ func (x *Index) record(l *label, r *row, kind eventKind, position uint64) {
 		l.events, x.otherBytes = append(l.events, event{position, l.digest, r, kind}), x.otherBytes+eventBytes
 		x.news.stir(&l.interest)
 	}
-	_, hasParent := x.scopes.Parent(r.key.Table)
 	switch kind {
 	case entered:
-		if l.digest, l.count = l.digest+hashOf(r.key), l.count+1; !hasParent {
+		if l.digest, l.count = l.digest+hashOf(r.key), l.count+1; x.isRoot(r) {
 			l.roots[r], x.otherBytes = struct{}{}, x.otherBytes+memberBytes
 		}
 	case left:
-		if l.digest, l.count = l.digest-hashOf(r.key), l.count-1; !hasParent {
+		if l.digest, l.count = l.digest-hashOf(r.key), l.count-1; x.isRoot(r) {
 			delete(l.roots, r)
 			x.otherBytes -= memberBytes
 		}
@@ -58,6 +57,11 @@ func (x *Index) record(l *label, r *row, kind eventKind, position uint64) {
 		l.shorten(most / 2)
 		x.otherBytes -= eventBytes * (had - len(l.events))
 	}
+}
+
+func (x *Index) isRoot(r *row) bool {
+	_, hasParent := x.scopes.Parent(r.key.Table)
+	return !hasParent
 }
 
 // shorten leaves at most so many events. It first drops each change to a row that has a later event, which loses nothing.

@@ -3,6 +3,7 @@ package scope
 import (
 	"container/heap"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -26,6 +27,16 @@ type replayer struct {
 type openRecord struct {
 	lens.Record
 	asOf uint64
+}
+
+// spareRecords keeps the memory of cells between replays. A record is large, and most replays are of one device's backlog.
+var spareRecords = sync.Pool{New: func() any { return new(openRecord) }}
+
+// release lets go of a record, and of the parts of the log that its cells refer to.
+func (r *openRecord) release() {
+	clear(r.Cells[:cap(r.Cells)])
+	*r = openRecord{Record: lens.Record{Cells: r.Cells[:0]}}
+	spareRecords.Put(r)
 }
 
 // catchUp brings the index to the head of a view which it can follow. If the view fails meanwhile, the index is useless.
@@ -88,7 +99,8 @@ func (p *replayer) noteEffect(e *lens.Effect) {
 // step reads a record only if the index has it at hand, or the step may change who holds it or may open a conflict.
 func (p *replayer) step(step *lens.Step) {
 	key, e := step.Key, step.Effect
-	r, isCovered := p.rows[key], p.scopes.Covers(key.Table)
+	r := p.rows[key]
+	isCovered := r != nil || p.scopes.Covers(key.Table)
 	mayPlace := isCovered && p.mayPlace(step)
 	mayConflict := e != nil && (len(e.Opened)+len(e.Overwrote) > 0 || e.Whole != nil && len(e.Whole.Conflicts) > 0)
 	if mayPlace || mayConflict || r != nil && r.body != "" || p.open[key] != nil {
@@ -103,10 +115,12 @@ func (p *replayer) step(step *lens.Step) {
 			r = p.place(key, record)
 		}
 	}
-	if isCovered {
+	if isCovered && (r == nil || !r.isInLog) {
 		had := len(p.keys)
 		p.keys[uint32(hashOf(key))] = true
-		p.otherBytes += keyBytes * (len(p.keys) - had)
+		if p.otherBytes += keyBytes * (len(p.keys) - had); r != nil {
+			r.isInLog = true
+		}
 	}
 	for i := 0; r != nil && i < len(r.labels); i++ {
 		p.record(r.labels[i], r, changed, p.position)
@@ -128,7 +142,7 @@ func (p *replayer) load(key lens.Key) *openRecord {
 	if record != nil {
 		return record
 	}
-	record = new(openRecord)
+	record = spareRecords.Get().(*openRecord)
 	p.open[key] = record
 	if r := p.rows[key]; r != nil && r.body != "" {
 		p.view.Unreadable(decode(r.body, r.conflicts, &record.Record))
@@ -198,6 +212,9 @@ func (p *replayer) close() {
 			both := string(b)
 			p.setBody(r, both[:r.size], both[r.size:])
 		}
+	}
+	for _, record := range p.open {
+		record.release()
 	}
 	clear(p.open)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -110,7 +111,7 @@ func (r *rig) ops(version uint32, seen uint64, texts ...string) []lens.Op {
 		}
 		named = append(named, op)
 	}
-	ops := must.Get(r.trans.Resolve(version, named))
+	ops := must.Get(lower.Resolve(r.trans, version, named))
 	for i := range ops {
 		ops[i].Seen.Cursor = lens.Cursor{Epoch: shardtest.FirstEpoch, Position: seen}
 	}

@@ -155,9 +155,15 @@ func (x *Index) Bytes() int { return x.bytes }
 // IsEmpty reports whether every address is at its home, as far as the space knows.
 func (x *Index) IsEmpty() bool { return len(x.keys) == 0 }
 
+// Has reports whether the space has a seat under a key.
+func (x *Index) Has(key lens.Key) bool {
+	_, ok := x.keys[key]
+	return ok
+}
+
 // Read is [Read] for the index's space.
 func (x *Index) Read(v *space.View, key lens.Key) Seats {
-	if _, ok := x.keys[key]; !ok {
+	if !x.Has(key) {
 		return nil
 	}
 	return Read(v, key)

@@ -47,6 +47,9 @@ type Warmer struct {
 	began    time.Time
 	writes   *rate.Limiter
 	led      []uint32 // in the last pass
+	// IsFull, if it is set before the first pass, says that returning devices wait for the node's cores. A deputy that has once been warm
+	// then falls behind, and catches up in a lull. A full node could not carry another's shards promptly anyway.
+	IsFull func() bool
 
 	mu     sync.Mutex
 	shards map[uint32]*shard
@@ -63,6 +66,7 @@ type shard struct {
 	// The rest is for the goroutine that warms it.
 	facts   *space.Facts // under which it has been warmed, or nil
 	wasLed  bool
+	isKept  bool // a whole pass has ended under those facts
 	passes  int
 	applied uint64            // the Raft entry through which it has been looked at
 	layouts map[string]string // of each space, when that was last warmed
@@ -186,7 +190,7 @@ func (w *Warmer) restart(s *shard, facts *space.Facts) {
 	if s.facts != nil {
 		w.standbys.ForgetReplica(s.facts.Loading)
 	}
-	s.facts, s.applied, s.layouts = facts, 0, map[string]string{}
+	s.facts, s.isKept, s.applied, s.layouts = facts, false, 0, map[string]string{}
 }
 
 func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica, isLed bool) {
@@ -213,6 +217,11 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 		header, err := replica.Shard.Header(name)
 		if last, isKnown := s.layouts[name]; err != nil || isKnown && last == header.Layout || replica.IsStaged(name) {
 			continue
+		} else if !isLed && w.mayFallBehind(s) {
+			if s.passes%sweepPasses == 0 {
+				w.forgetErased(replica, names)
+			}
+			return
 		} else if !goOn(0) {
 			return
 		}
@@ -229,8 +238,25 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 			return nil
 		})
 	}
-	s.applied, s.wasLed = applied, isLed
+	s.applied, s.wasLed, s.isKept = applied, isLed, true
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.isWarm = true
+}
+
+// forgetErased drops the standbys that may hold erased values, since that cannot wait for a lull (P18).
+func (w *Warmer) forgetErased(replica *space.Replica, names []string) {
+	for _, name := range names {
+		_ = replica.ReadSpace(name, func(r *space.Reader) error { // whoever needs the space will report that it cannot be read
+			w.standbys.ForgetRewritten(r.Space(name))
+			return nil
+		})
+	}
+}
+
+func (w *Warmer) mayFallBehind(s *shard) bool {
+	w.mu.Lock()
+	isWarm := s.isWarm
+	w.mu.Unlock()
+	return isWarm && s.isKept && w.IsFull != nil && w.IsFull()
 }

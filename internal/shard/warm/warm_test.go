@@ -99,6 +99,42 @@ func TestADeputyFollowsAFoldThatComesLongAfterTheLastEdit(t *testing.T) {
 	}
 }
 
+func TestAFullNodeWarmsAColdShardButFollowsAWarmOneOnlyInALull(t *testing.T) {
+	r, isFull := newRig(t), true
+	r.warmer.IsFull = func() bool { return isFull }
+	if !r.pass() || r.standbys.Bytes() == 0 {
+		t.Fatal("it has left a shard cold")
+	}
+	before := r.standbys.Bytes()
+	r.create(200)
+	if !r.pass() || r.standbys.Bytes() != before {
+		t.Errorf("while it was full, its marks went from %d to %d bytes", before, r.standbys.Bytes())
+	}
+	isFull = false
+	if r.pass(); r.standbys.Bytes() <= before {
+		t.Errorf("in a lull, its marks went from %d to %d bytes", before, r.standbys.Bytes())
+	}
+}
+
+func TestAFullNodeDropsTheStandbyOfALogThatHasBeenRewritten(t *testing.T) {
+	r := newRig(t)
+	r.warmer.IsFull = func() bool { return true }
+	sweep := func() (bytes int) {
+		for range 10 {
+			r.pass()
+		}
+		return r.standbys.Bytes()
+	}
+	r.pass()
+	if r.create(200); sweep() == 0 {
+		t.Fatal("it has dropped marks that were only behind")
+	}
+	r.Do(crew, func(tx *lead.Tx) { tx.RewriteLog(0, 1<<30, func(*wire.Change, *space.Notes) bool { return true }) }) // as an erasure does
+	if bytes := sweep(); bytes != 0 {
+		t.Errorf("it keeps %d bytes of the old log's marks", bytes)
+	}
+}
+
 func TestStandbysLastUntilTheLeaderHasUsedThemOrTheShardHasGone(t *testing.T) {
 	for name, end := range map[string]func(*rig){
 		"used": func(r *rig) { r.create(20) },

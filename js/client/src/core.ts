@@ -1,4 +1,4 @@
-// The package without the code for files, sums, joins and the quick launch of a large store. Nothing that it imports needs Node.
+// The package without the code for files, sums, joins, weaves and the quick launch of a large store. Nothing that it imports needs Node.
 
 export type { Database } from "./api/database.js";
 export { positionBetween } from "./edit/positions.js";

@@ -4,9 +4,10 @@ import { expect, test, vi } from "vitest";
 import { firstWindowAfter } from "../src/files/pipe.js";
 import { memory } from "../src/storage/memory.js";
 import { Window } from "../src/sync/window.js";
+import { CAN_WEAVE } from "../src/wire/frames.js";
 import { compressor } from "../src/wire/packed.js";
-import { intercept, launch } from "./support/device.js";
-import { change, CREATE, op, pass, scripted } from "./support/script.js";
+import { intercept, launch, SPACE } from "./support/device.js";
+import { change, CREATE, op, pass, scripted, verdicts } from "./support/script.js";
 
 /** Returns a device with a backlog, whose socket has been opening for a while. */
 async function dialling() {
@@ -51,6 +52,40 @@ test("edits that repeat a long text fill a push by what they add", async () => {
   const line = await server.accept();
   await pass(100);
   expect(line.sent("push")).toHaveLength(1);
+});
+
+/** Returns the open line of a device with more than a push of edits to two spaces in turn. Its last node could read weaves. */
+async function weaving() {
+  const server = scripted();
+  const { db } = await launch(1, server.options);
+  await (await server.accept()).welcome({ can: CAN_WEAVE });
+  db.disconnect();
+  const spaces = [db.space(SPACE), db.space("north:depot")];
+  const create = (_, i: number) => spaces[i % 2].inspections.create({ id: `${i}`, title: "Valve" });
+  await Promise.all(Array.from({ length: 1100 }, create));
+  db.connect();
+  const line = await server.accept();
+  await pass(100);
+  return line;
+}
+
+test("a push follows a weave only once that connection's node is known to read it", async () => {
+  const line = await weaving();
+  expect(line.sent("push").map(({ runs }) => runs.length)).toEqual([1]);
+  await line.welcome({ can: CAN_WEAVE });
+  await pass(100);
+  expect(line.sent("push").map(({ runs }) => runs.length)).toEqual([1, 1]);
+});
+
+test("what a node has ignored of a weave goes again as runs", async () => {
+  const line = await weaving();
+  await line.welcome();
+  await pass(100);
+  expect(line.sent("push")).toHaveLength(1);
+  await line.say(verdicts([{ through: 1 }]));
+  await pass(100);
+  const { runs } = line.sent("push")[1];
+  expect([runs.length, runs[0].space, runs[0].seq]).toEqual([512, "north:depot", 1]);
 });
 
 test("messages that follow each other closely share a commit while a device catches up", async () => {

@@ -4,6 +4,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { NodeSocket } from "../src/node-socket.js";
 import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { doom, launch } from "./support/device.js";
@@ -78,6 +79,26 @@ test("an expired token, a revoked one and no signal each look different", async 
     headers: { Authorization: `Bearer ${admin}` },
   });
   expect(await metrics.text()).toMatch(/^shapeshift_device_sync_seconds_count [1-9]/m);
+});
+
+test("a refused device tells of its work although a connection has been lost", async () => {
+  let isCut = false;
+  /** It loses one connection before any answer, so that the next is brief. */
+  class Cut extends NodeSocket {
+    override send(data: Uint8Array) {
+      if (!isCut) return super.send(data);
+      isCut = false;
+      this.close();
+    }
+  }
+  const { db, jobs } = await tablet("cut", { WebSocket: Cut });
+  await shows("cut", /: synced /);
+  db.disconnect();
+  await operate("token", "revoke", "cut");
+  await jobs.create({ title: "Valve" });
+  isCut = true;
+  db.connect();
+  await shows("cut", /: refused .* it has been revoked.* pending 1 edit, /);
 });
 
 test("a device that never had a good token is unverified, and is not counted", async () => {

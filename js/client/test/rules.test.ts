@@ -107,6 +107,26 @@ test("an old app asks beforehand, is refused all the same, and blocks nothing", 
   expect(inspections.get("a")).toMatchObject({ status: "open", notes: "n" });
 });
 
+test("to ask about a record that has gone gives an objection, since a list may still show it", async () => {
+  const { db, inspections } = await launch(1);
+  await inspections.create({ id: "kept", title: "Valve" });
+  await inspections.create({ id: "deleted", title: "Pump" });
+  await inspections.delete("deleted");
+  const ask = (id: string, fields: object = { notes: "n" }) =>
+    checkRules(db, {}, SPACE, (tx: any) => {
+      tx.inspections.update("kept", { title: "Tap" });
+      tx.inspections.update(id, fields);
+    });
+  expect(ask("deleted")).toMatchObject({ code: "record_deleted", rule: "" });
+  expect(ask("missing")).toEqual({
+    code: "record_missing",
+    rule: "",
+    reason: 'inspections "missing" is not on this device',
+  });
+  expect(() => ask("kept", { unknown: 1 })).toThrow(/unknown/);
+  expect([inspections.get("kept").title, db.pending.length]).toEqual(["Valve", 3]);
+});
+
 test("a backlog that arrives after a rollback has broken a rule is applied once it is mended", async () => {
   const { url, sign, run, publish } = await start("--migrations", MIGRATIONS);
   await run("migrate", "publish", join(INCIDENT, "006-amended.yaml"));

@@ -17,6 +17,7 @@ import { ProtocolError, Reader } from "../src/wire/codec.js";
 import { readEdits } from "../src/wire/batch.js";
 import { decodeFrames } from "../src/wire/decode.js";
 import { encodeEdit } from "../src/wire/edit.js";
+import { encodeWovenPush } from "../src/sync/weave.js";
 import { encodeFrames, encodePush, fits } from "../src/wire/encode.js";
 import { PROTOCOL } from "../src/wire/frames.js";
 import { decodePage, unpackPage } from "../src/wire/pages.js";
@@ -241,6 +242,14 @@ test.each(Object.entries(SENT))("a device writes %s", (example, fields) => {
 
 test.each(Object.entries(RECEIVED))("a device reads %s", (example, fields) => {
   expect(decodeFrames(bytes(example))).toMatchObject([{ kind: kindOf(example), ...fields }]);
+});
+
+test("a device writes a push with a weave", () => {
+  const plain = (space, seq, ...bodies) => ({ ...run, space, seq, edits: bodies.map(utf8) });
+  const runs = [plain("n:d", 1, "b", "c", "e"), plain("n:c", 5, "d")];
+  const stretches = [2, 1, 1].map((count, i) => [i % 2, count]);
+  const { frame } = encodeWovenPush(plain("n:c", 4, "a"), runs, stretches);
+  expect(hex(frame)).toBe(spec.hex["woven push"]);
 });
 
 test("a name ends with the checksum of its frame", () => {

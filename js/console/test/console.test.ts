@@ -376,10 +376,6 @@ test("a subject's devices say why they are not syncing", async () => {
   await stage.api("admin/tokens/revoke", { subject: "ivy" });
   await expect.poll(lookUp, PATIENTLY).toContain("it has been revoked");
   device.create().catch(() => {}); // it gets no verdict
-  await expect.poll(() => device.db.pending.length, PATIENTLY).toBe(1);
-  // A refused device reports its work when it tries again, which need not be soon.
-  device.db.disconnect();
-  device.db.connect();
   await expect
     .poll(lookUp, PATIENTLY)
     .toMatch(/refused .* it has been revoked.* unverified .* Pending edits 1 the oldest/);

@@ -1,5 +1,5 @@
 // Sends a tablet's work when it next has a network, even if the app is not open. Copy it into an app that depends on
-// androidx.work:work-runtime-ktx, and call SyncWorker.schedule after each save. It has never been compiled or run.
+// androidx.work:work-runtime-ktx, and call SyncWorker.schedule after each save. It has run only under Robolectric, and schedule has not.
 
 import android.content.Context
 import androidx.work.*

@@ -10,6 +10,7 @@ import { collectionsAt, homeOf, worksAt } from "../oracle/museum.js";
 import { recorder } from "./recorder.js";
 import { chooseOp, chooseTag } from "./workload.js";
 
+const STEERED_WITHIN_MS = 12_000;
 const EDIT_GAP_MS = 30;
 /** Short, so that tokens keep expiring in mid-sync. */
 const TOKEN_SECONDS = 5;
@@ -134,6 +135,8 @@ for (const pending of db.pending) void follow(tagIn(pending.ops), pending);
 process.on("disconnect", () => process.exit());
 if (drain) {
   await syncAndRead();
+  // A device at work is seldom idle for long enough to be steered. So its first launch waits for that, and the next ones remember the node.
+  if (home && launch.endsWith(".1")) await sleep(STEERED_WITHIN_MS);
   await db.close();
   process.disconnect();
 } else {

@@ -45,6 +45,7 @@ var sampled = []string{
 	"shapeshift_fold_debt_edits", "shapeshift_connections", "shapeshift_pushes_undecided", "shapeshift_pressure_ratio",
 	"shapeshift_device_edits_total", "shapeshift_cluster_leader_changes_total",
 	"shapeshift_cluster_proposal_seconds_sum", "shapeshift_cluster_proposal_seconds_count", "go_sched_gomaxprocs_threads",
+	"shapeshift_cluster_leaders", "shapeshift_cluster_busy_ratio", "shapeshift_cluster_work_asked_total", "shapeshift_cluster_work_done_total",
 }
 
 // watch appends a sample to a file every few seconds. On a server it also keeps profiles, end to end.

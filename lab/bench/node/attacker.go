@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -189,5 +190,5 @@ func runOf(space string, launch int, bodies ...string) wire.Run {
 func bodyOf(ops string) string {
 	var named []lens.NamedOp
 	check(json.Unmarshal([]byte("["+ops+"]"), &named))
-	return string((&wire.Edit{Ops: must(fernhollow().Resolve(1, named))}).Append(nil))
+	return string((&wire.Edit{Ops: must(lower.Resolve(fernhollow(), 1, named))}).Append(nil))
 }

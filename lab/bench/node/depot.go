@@ -91,7 +91,7 @@ func measureDepot() {
 	}
 	d.compareForeignEdits()
 	fmt.Printf("the index takes %.0f MB\n", d.leader().metric("shapeshift_scope_bytes")/1e6)
-	for range 3 {
+	for range *failovers {
 		for _, kind := range kinds {
 			fmt.Printf("from the leader's death until %d tablets with %s have synced an edit: %s\n", technicians, kind.name, d.failOver(kind.tablets))
 		}
@@ -333,6 +333,8 @@ func (d *depot) failOver(tablets []*tablet) timings {
 	check(leader.admin.Ready(ctx))
 	return m
 }
+
+var failovers = flag.Int("failovers", 3, "for the depot, how often the leader is killed under each kind of tablet")
 
 var quietFor = flag.Duration("quiet", 8*time.Second, "for the depot, how long the tablets are connected before each failover")
 

@@ -1,6 +1,6 @@
 // Command slice reads what a run of lab/bench/slice.sh has kept, and prints its figures or the cost of each stage.
 //
-//	go run ./lab/bench/slice [-stages live|storm [-allocations]] DIRECTORY
+//	go run ./lab/bench/slice [-stages live|storm|drained [-allocations]] DIRECTORY
 package main
 
 import (
@@ -20,7 +20,7 @@ import (
 
 func main() {
 	log.SetFlags(0)
-	phase := flag.String("stages", "", "split the profiles of this `phase`, live or storm, into stages")
+	phase := flag.String("stages", "", "split the profiles of this `phase`, live, storm or drained, into stages")
 	allocations := flag.Bool("allocations", false, "split the bytes allocated, and not the CPU")
 	imageBytes := flag.Float64("image-bytes", 0, "the size of one node's store before the run")
 	if flag.Parse(); flag.NArg() != 1 {
@@ -138,7 +138,7 @@ func (r *run) printStages(phase string, allocations bool) {
 	}
 	files := must(filepath.Glob(filepath.Join(r.dir, phase+".*."+kind)))
 	if len(files) == 0 {
-		log.Fatalf("%s has no profiles of the phase %q: run the slice with PROFILE=1, and name live or storm", r.dir, phase)
+		log.Fatalf("%s has no profiles of the phase %q: run the slice with PROFILE=1, and name live, storm or drained", r.dir, phase)
 	}
 	split := must(stages.Read(files, allocations))
 	begin, seconds := 0, int(math.Round(split.Seconds/float64(len(files))))
@@ -146,6 +146,9 @@ func (r *run) printStages(phase string, allocations bool) {
 		begin = r.stormBegins()
 	}
 	edits := r.applied(begin, begin+seconds)
+	if phase == "drained" { // while the nodes fold
+		edits = r.unfolded()
+	}
 	fmt.Printf("%.0f edits in %d s\n", edits, seconds)
 	split.Print(edits)
 }

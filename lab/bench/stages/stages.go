@@ -27,7 +27,7 @@ var stages = []stage{
 	newStage("reading records", `space\.\(\*Page\)\.|marks\.\(\*Space\)\.(Cells|read)$`),
 	newStage("rules", `model/rules\.`),
 	newStage("resolve: arrays", `resolve/array\.|model/items\.`),
-	newStage("resolve: other", `decideOnHeads|resolve\.\(\*Resolver\)\.|marks\.\(\*heads\)|marks\.\(\*forecast|Forecast`),
+	newStage("resolve: other", `decideOnHeads|resolve\.\(\*Resolver\)\.|marks\.\(\*heads\)|marks\.\(\*forecast|Forecast|marks\.\(\*Space\)\.Resolve`),
 	newStage("decode and validate", `decide\.\(\*work\)\.(decode|validate)$|wire\.(inflate|Packed\.vet)`),
 	newStage("leader's point reads", `decide\..*store\.\(\*(Rows|Snapshot|Store)\)|store\.\(\*(Rows|Snapshot|Store)\).*decide\.`),
 	newStage("marks, log, receipts", `shard/decide[./]`),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
@@ -35,6 +36,7 @@ var phases = []phase{
 	{"freeze", true, 18 * time.Second, (*site).freezeZone},
 	{"roll", false, 40 * time.Second, (*site).restartInTurn},
 	{"starve", true, 10 * time.Second, (*site).starveNode},
+	{"crowd", true, 10 * time.Second, (*site).crowdNode},
 	{"add", false, 40 * time.Second, (*site).addNodes},
 	{"remove", false, 40 * time.Second, (*site).removeNode},
 }
@@ -98,6 +100,19 @@ func (s *site) starveNode(time.Duration) {
 	defer cancel()
 	check(s.Nodes[2].Starve(ctx, 180*time.Millisecond, 20*time.Millisecond))
 	s.say("it is well again")
+}
+
+// crowdNode leaves a node two fifths of its core. That is too much for it to count as starved, and too little for its shards.
+func (s *site) crowdNode(time.Duration) {
+	s.say("node-2 shares its core with two busy loops")
+	ctx, cancel := context.WithTimeout(s.ctx, *down)
+	defer cancel()
+	var loops sync.WaitGroup
+	for _, niceness := range []int{0, 3} {
+		loops.Go(func() { _ = busyLoop(ctx, *firstCore+2, niceness).Run() }) // it is killed
+	}
+	loops.Wait()
+	s.say("it has its core again")
 }
 
 // addNodes starts one in each zone. They share the cores of the first three.

@@ -82,11 +82,15 @@ func (s *site) startStorm() (ended <-chan error) {
 	}
 }
 
+func busyLoop(ctx context.Context, core, niceness int) *exec.Cmd {
+	return pinned(ctx, strconv.Itoa(core), "nice", "-n", strconv.Itoa(niceness), "sh", "-c", "while :; do :; done")
+}
+
 func (s *site) startThieves() (stop func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	var thieves sync.WaitGroup
 	for i := 0; i < *nodes && *thief != 0; i++ {
-		cmd := pinned(ctx, strconv.Itoa(*firstCore+i), "nice", "-n", strconv.Itoa(*thief), "sh", "-c", "while :; do :; done")
+		cmd := busyLoop(ctx, *firstCore+i, *thief)
 		thieves.Go(func() { _ = cmd.Run() }) // it is killed
 	}
 	return func() {

@@ -21,6 +21,7 @@ import (
 
 var (
 	leaders = regexp.MustCompile(`\nshapeshift_cluster_leaders (\d+)`)
+	busy    = regexp.MustCompile(`\nshapeshift_cluster_busy_ratio (\d(?:\.\d\d?)?)`)
 	devices = regexp.MustCompile(`\nshapeshift_connections (\d+)`)
 )
 
@@ -35,7 +36,7 @@ func (s *site) watch() (stop func() string) {
 	var watching sync.WaitGroup
 	watched := slices.Clone(s.Nodes)
 	watching.Go(func() {
-		table.WriteString("   s | for each node: % of its core, groups led, devices\n")
+		table.WriteString("   s | for each node: % of its core, how busy it says that it is, groups led, devices\n")
 		used, cells := make([]float64, len(watched)), make([]string, len(watched))
 		for second := 0; *keep != "" && pause.For(ctx, time.Duration(second)*time.Second-s.now()); second++ {
 			var asking sync.WaitGroup
@@ -69,7 +70,7 @@ func (s *site) describe(ctx context.Context, n *local.Node, used *float64) strin
 		}
 		return "-"
 	}
-	return fmt.Sprintf("%3.0f %2s %4s", 100*max(*used-before, 0), figure(leaders), figure(devices))
+	return fmt.Sprintf("%3.0f %4s %2s %4s", 100*max(*used-before, 0), figure(busy), figure(leaders), figure(devices))
 }
 
 func (s *site) takeProfiles() {

@@ -11,6 +11,7 @@ import { loadSdk } from "../../harness/devices/load-sdk.js";
 import { SdkDevice } from "../../harness/devices/sdk.ts";
 import { generateSchema } from "../../harness/product.js";
 import { Random } from "../../harness/random.ts";
+import { Turmoil } from "../../harness/turmoil.ts";
 import { until } from "../../harness/wait.ts";
 import { erasedValuesIn, judgeEnding, type Ending, type Spaces } from "./judge.ts";
 import { Ledger } from "./ledger.ts";
@@ -68,6 +69,7 @@ class Game {
   private readonly technicians: Technician[] = [];
   private readonly random: Random;
   private readonly office: Office;
+  private readonly turmoil?: Turmoil;
   private backups = 0;
   /** The addresses that each backup surely has. */
   private readonly backedUp = new Map<string, Set<string>>();
@@ -77,17 +79,19 @@ class Game {
     private readonly cluster: Cluster,
   ) {
     this.random = new Random(`${setting.seed}/faults`);
+    if (setting.isHarsh) this.turmoil = new Turmoil(cluster, new Random(`${setting.seed}/turmoil`));
     this.office = new Office(cluster, new Random(`${setting.seed}/office`), this.ledger);
   }
 
   async begin(go: DeviceHost): Promise<void> {
-    const [{ cluster, ledger, office }, { product, dir, seed }] = [this, this.setting];
+    const [{ cluster, ledger, office }, { product, dir, seed, isHarsh }] = [this, this.setting];
     const app = await publishApp(this.setting, cluster);
-    const sdk = await loadSdk(product);
+    const sdk = await loadSdk(product, ...(isHarsh ? ["storage/sqlite"] : []));
     for (const { user, client, spaces, blocksWebSockets } of USERS) {
       const token = cluster.token(user, spaces);
       const urls = this.random.shuffle(cluster.proxyUrls);
-      const options = { user, spaces, app, token, urls, blocksWebSockets };
+      const file = isHarsh ? `${dir}/${user}.db` : undefined;
+      const options = { user, spaces, app, token, urls, blocksWebSockets, file };
       const device = await (client === "go"
         ? GoDevice.open(go, options)
         : SdkDevice.open(sdk, options));
@@ -119,6 +123,7 @@ class Game {
       for (const op of await held) op.mayBeHeldAgain = true;
     }
     await this.round();
+    Object.assign(this.ledger.activity, this.turmoil?.tally);
     return this.finish();
   }
 
@@ -128,12 +133,12 @@ class Game {
   }
 
   private async round(meanwhile?: Promise<unknown>): Promise<void> {
-    await Promise.all([
+    const work = Promise.all([
       this.everybody((each) => each.work(STEPS_PER_ROUND)),
       this.office.work(STEPS_PER_ROUND),
-      this.killANode(),
       meanwhile,
     ]);
+    await Promise.all([work, this.turmoil?.during(work) ?? this.killANode()]);
   }
 
   private async killANode(): Promise<void> {

@@ -84,7 +84,7 @@ function placesOfTags({ spaces, kept, traces, screens }: Ending): Map<string, st
 
 interface ErasedValue {
   description: string;
-  /** It is in an edit to a lost note of an erased job, which docs/erasure.md gives some seconds. No record or conflict has it. */
+  /** It is in an edit to a lost note of an erased job, which docs/reference/erasure.md gives some seconds. No record or conflict has it. */
   mayBeLate: boolean;
 }
 

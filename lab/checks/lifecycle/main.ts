@@ -11,6 +11,7 @@ const { values: flags } = parseArgs({
     seed: { type: "string", default: "1" },
     nodes: { type: "string", default: "3" },
     restores: { type: "string", default: "3" },
+    harsh: { type: "boolean" },
     "first-port": { type: "string", default: "0" },
   },
 });
@@ -21,6 +22,7 @@ const { ledger } = await play({
   seed: flags.seed,
   nodes: Number(flags.nodes),
   restores: Number(flags.restores),
+  isHarsh: flags.harsh,
   firstPort: Number(flags["first-port"]),
 });
 const findings = new Set(ledger.findings);

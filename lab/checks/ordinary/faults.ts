@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import type { Cluster } from "../../harness/cluster.ts";
 import { Random } from "../../harness/random.ts";
+import type { Turmoil } from "../../harness/turmoil.ts";
 import type { IsOn } from "./switches.ts";
 import type { Releases } from "./workload/crew.ts";
 
@@ -12,6 +13,8 @@ const APP = fileURLToPath(new URL("app", import.meta.url));
 
 /** A season has this many stretches of work, and at most one release in each. */
 export const STRETCHES = 8;
+/** Nodes of the previous release are upgraded in the second and third stretch, which leaves five for the devices. */
+const UPGRADES = { first: 1, last: 2 };
 
 interface Release {
   stretch: number;
@@ -35,6 +38,7 @@ export class Faults {
     private readonly dir: string,
     private readonly random: Random,
     private readonly isOn: IsOn,
+    private readonly turmoil?: Turmoil,
   ) {
     this.migrations = `${dir}/migrations`;
     fs.cpSync(`${APP}/migrations`, this.migrations, { recursive: true });
@@ -95,7 +99,11 @@ export class Faults {
   }
 
   /** Makes the release and the faults of one stretch, while the crews work. */
-  async during(stretch: number, announce: (text: string) => void): Promise<void> {
+  async during(
+    stretch: number,
+    work: Promise<unknown>,
+    announce: (text: string) => void,
+  ): Promise<void> {
     const { cluster, random, isOn } = this;
     const isBad = isOn("bad-links") && random.chance(0.5);
     const noise = new Random(`${random.fraction()}`);
@@ -108,6 +116,8 @@ export class Faults {
       announce(release.text);
     }
 
+    await this.upgradeNodes(stretch, announce);
+    if (this.turmoil && isOn("node-faults")) return this.turmoil.during(work);
     if (!isOn("node-faults") || !random.chance(0.35)) return;
     const node = random.pick(cluster.nodes);
     const signal = random.pick(["SIGKILL", "SIGTERM", "SIGSTOP"] as const);
@@ -116,6 +126,17 @@ export class Faults {
     await node.stop(signal);
     await outage();
     await cluster.startNode(node);
+  }
+
+  private async upgradeNodes(stretch: number, announce: (text: string) => void): Promise<void> {
+    if (stretch < UPGRADES.first) return;
+    const { outdated } = this.cluster;
+    const count = stretch < UPGRADES.last ? Math.ceil(outdated.length / 2) : outdated.length;
+    for (const node of this.random.shuffle(outdated).slice(0, count)) {
+      await this.cluster.upgradeNode(node);
+      this.turmoil?.count("upgrades of nodes");
+      announce(`a node is upgraded, and ${this.cluster.outdated.length} are not`);
+    }
   }
 
   private file(version: number): string {

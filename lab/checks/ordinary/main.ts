@@ -1,11 +1,11 @@
-// The check of ordinary use. `make ordinary` runs it, and docs/testing.md describes it.
+// The check of ordinary use. `make ordinary` runs it, and lab/testing.md describes it.
 
 import { fork } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import { availableParallelism, tmpdir } from "node:os";
 import { parseArgs } from "node:util";
-import { findProduct } from "../../harness/product.js";
+import { findProduct, productIn } from "../../harness/product.js";
 import { ERRORS, NUISANCES } from "./judge/findings.ts";
 import { combine, failures, judgeSeason, summary, type Result } from "./report.ts";
 import type { Season } from "./season.ts";
@@ -20,6 +20,8 @@ const USAGE = `Usage: make ordinary [SEED=1] [SAVES=10000] [NODES=3] [FLAGS='...
   --nodes N           the size of each cluster
   --parallel N        how many seasons run at once (default: one for every two cores)
   --without A,B       parts to leave out, of those below
+  --harsh             nodes fail all the time and in every way, and devices keep their stores on disk
+  --previous DIR      a built checkout of the previous release, with which nodes and devices begin. It implies --harsh
   --server FILE       the shapeshift binary (SHAPESHIFT_BIN)
   --sdk DIR           the built TypeScript SDK (SHAPESHIFT_SDK)
   --go-device FILE    the binary built from lab/harness/godevice (SHAPESHIFT_GO_DEVICE)
@@ -40,6 +42,8 @@ const { values: flags } = parseArgs({
     nodes: { ...text, default: "3" },
     parallel: { ...text, default: `${Math.ceil(availableParallelism() / 2)}` },
     without: { ...text, multiple: true, default: [] },
+    harsh: { type: "boolean" },
+    previous: text,
     server: text,
     sdk: text,
     "go-device": text,
@@ -81,6 +85,7 @@ async function playAll(out: string): Promise<(Result | undefined)[]> {
     sdk: flags.sdk,
     goDevice: flags["go-device"],
   });
+  const previous = flags.previous === undefined ? undefined : productIn(flags.previous);
   const seasons = Math.ceil(saves / SAVES_PER_SEASON);
   const results: (Result | undefined)[] = [];
   let next = 0;
@@ -97,6 +102,8 @@ async function playAll(out: string): Promise<(Result | undefined)[]> {
         nodes,
         without,
         firstPort,
+        previous,
+        isHarsh: flags.harsh || previous !== undefined,
       });
       const outcome = result ? `${result.findings.length} findings` : "did not finish";
       console.error(`season ${seed}: ${outcome}, ${Math.round((Date.now() - began) / 1000)} s`);

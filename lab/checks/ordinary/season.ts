@@ -2,20 +2,14 @@
 
 import fs from "node:fs";
 import { Cluster } from "../../harness/cluster.ts";
-import type { App } from "../../harness/devices/device.ts";
-import { GoDevice } from "../../harness/devices/go.ts";
-import { DeviceHost } from "../../harness/devices/host.ts";
-import { HttpDevice } from "../../harness/devices/http.ts";
-import { KotlinDevice } from "../../harness/devices/kotlin.ts";
-import { loadSdk } from "../../harness/devices/load-sdk.js";
-import { SdkDevice } from "../../harness/devices/sdk.ts";
-import { generateSchema, type Product } from "../../harness/product.js";
+import type { Product } from "../../harness/product.js";
 import { Random } from "../../harness/random.ts";
+import { Turmoil } from "../../harness/turmoil.ts";
 import { Faults, STRETCHES } from "./faults.ts";
 import type { Event } from "./history.ts";
+import { Libraries } from "./libraries.ts";
 import { switches } from "./switches.ts";
 import { Crew, type World } from "./workload/crew.ts";
-import { collectionsOf } from "./workload/screen.ts";
 
 export const SAVES_PER_CREW = 160;
 
@@ -28,41 +22,56 @@ export interface Season {
   nodes: number;
   without: string[];
   firstPort?: number;
+  /** These two are as in `ClusterOptions`. */
+  isHarsh?: boolean;
+  previous?: Product;
 }
 
 /** Plays a season, and returns the history of each crew by its name. */
 export async function playSeason(season: Season): Promise<Record<string, Event[]>> {
   const { product, dir, seed } = season;
-  const isOn = switches(season.without);
+  // The previous release has no Kotlin library.
+  const isOn = switches([...season.without, ...(season.previous ? ["kotlin"] : [])]);
   fs.mkdirSync(dir, { recursive: true });
   const cluster = await Cluster.start(season);
-  const go = isOn("go") ? new DeviceHost(product.goDevice) : undefined;
-  const kotlin = isOn("kotlin") ? KotlinDevice.startHost(product) : undefined;
+  const turmoil = season.isHarsh ? new Turmoil(cluster, new Random(`${seed}/turmoil`)) : undefined;
+  const libraries: Libraries[] = [];
   try {
-    const faults = new Faults(cluster, dir, new Random(`${seed}/faults`), isOn);
+    const faults = new Faults(cluster, dir, new Random(`${seed}/faults`), isOn, turmoil);
     await faults.publishFirstVersions();
-    const sdk = isOn("sdk") ? await loadSdk(product) : undefined;
-    let sdkDevices = 0;
+    const newest = isOn("migrations") ? 5 : 1;
+    for (const release of season.previous ? [season.previous, product] : [product]) {
+      const setting = {
+        isOn,
+        isHarsh: season.isHarsh,
+        product: release,
+        dir: `${dir}/apps-${libraries.length}`,
+      };
+      libraries.push(await Libraries.build(setting, faults.migrations, newest));
+    }
+    const [first, last] = [libraries[0], libraries.at(-1)!];
+    // Apps get the new clients only once every node has been upgraded, as the changelog asks.
+    const shipped = () => (cluster.outdated.length > 0 ? first : last);
     const world: World = {
       seed,
       isOn,
       cluster,
-      apps: await buildApps(season, faults.migrations, isOn("migrations") ? 5 : 1),
-      async openDevice(client, options) {
-        if (client === "http") return new HttpDevice(options);
-        if (client === "go") return GoDevice.open(go!, options);
-        if (client === "kotlin") return KotlinDevice.open(kotlin!, options);
-        options.blocksWebSockets = isOn("polling") && sdkDevices++ % 3 === 0;
-        return SdkDevice.open(sdk!, options);
+      get apps() {
+        return shipped().apps;
       },
+      openDevice(client, options) {
+        const file = season.isHarsh ? `${dir}/${options.user}.db` : undefined;
+        return shipped().open(client, { ...options, file });
+      },
+      count: turmoil && ((what) => turmoil.count(what)),
     };
     const length = Math.ceil(season.saves / SAVES_PER_CREW);
     const crews = Array.from({ length }, (_, i) => new Crew(world, String(i + 1)));
     await Promise.race([play(crews, faults, season.saves), cluster.crashed]);
+    if (turmoil) console.error(`season ${seed}: ${describe(turmoil.tally)}`);
     return Object.fromEntries(crews.map((crew) => [crew.name, crew.history]));
   } finally {
-    go?.close();
-    kotlin?.close();
+    for (const each of libraries) each.close();
     await cluster.close();
   }
 }
@@ -75,25 +84,19 @@ async function play(crews: Crew[], faults: Faults, saves: number): Promise<void>
     if (done === "backup") await all((crew) => crew.history.push({ type: "backup" }));
     if (done === "restore") await all((crew) => crew.recover());
     const target = Math.ceil((saves * (stretch + 1)) / STRETCHES / crews.length);
+    const work = all((crew) => crew.work(target, faults.releases));
     await Promise.all([
-      all((crew) => crew.work(target, faults.releases)),
-      faults.during(stretch, (text) => all((crew) => crew.history.push({ type: "notice", text }))),
+      work,
+      faults.during(stretch, work, (text) =>
+        all((crew) => crew.history.push({ type: "notice", text })),
+      ),
     ]);
   }
   await all((crew) => crew.finish());
 }
 
-async function buildApps({ product, dir }: Season, migrations: string, newest: number) {
-  const apps: Record<number, App> = {};
-  for (let version = 1; version <= newest; version++) {
-    const schema = await generateSchema(product, migrations, version, dir);
-    apps[version] = {
-      version,
-      schema,
-      migrations,
-      collections: collectionsOf(version),
-      sums: ["hours"],
-    };
-  }
-  return apps;
+function describe(tally: Record<string, number>): string {
+  return Object.entries(tally)
+    .map(([what, count]) => `${count} ${what}`)
+    .join(", ");
 }

@@ -44,7 +44,8 @@ test("no hidden value goes without a conflict that brings it back", async (t) =>
 
   let [next, removals] = [FIRST_SEED, 0];
   const broken: string[] = [];
-  async function play(seed: number) {
+  /** A spoiled story hides Bo's conflicts from the judge. */
+  async function play(seed: number, isSpoiled = false) {
     const space = `crew-${seed}:jobs`;
     const options = (name: string, version: number) => {
       const [user, spaces] = [`${name}-${seed}`, [space]];
@@ -52,6 +53,7 @@ test("no hidden value goes without a conflict that brings it back", async (t) =>
       return { user, token, spaces, urls: cluster.urls, app: apps[version] };
     };
     const bo = await SdkDevice.open(sdk, options("bo", 2));
+    if (isSpoiled) bo.conflicts = async () => [];
     const anas = [
       await SdkDevice.open(sdk, options("ana", 1)),
       await GoDevice.open(go, options("ana-go", 1)),
@@ -59,13 +61,17 @@ test("no hidden value goes without a conflict that brings it back", async (t) =>
     ];
     const story = new Story(new Random(`${seed}`), space, bo, anas);
     const breaches = await story.play().catch((error) => [`${error}`]);
-    if (breaches.length > 0)
-      broken.push([`seed ${seed}: ${breaches.join("; ")}`, ...story.log].join("\n  "));
-    removals += story.removals;
     for (const device of [bo, ...anas]) await device.close();
+    return { story, breaches };
   }
   const lanes = Array.from({ length: SIDE_BY_SIDE }, async () => {
-    while (next < FIRST_SEED + STORIES) await play(next++);
+    while (next < FIRST_SEED + STORIES) {
+      const seed = next++;
+      const { story, breaches } = await play(seed);
+      if (breaches.length > 0)
+        broken.push([`seed ${seed}: ${breaches.join("; ")}`, ...story.log].join("\n  "));
+      removals += story.removals;
+    }
   });
   await Promise.race([Promise.all(lanes), cluster.crashed]);
 
@@ -74,4 +80,9 @@ test("no hidden value goes without a conflict that brings it back", async (t) =>
   );
   assert.equal(broken.length, 0, broken.join("\n"));
   assert.ok(removals >= Math.floor(STORIES / 10), "too few stories took a photo");
+
+  let spoiled = await play(next++, true);
+  while (spoiled.story.removals === 0 && spoiled.breaches.length === 0)
+    spoiled = await play(next++, true);
+  assert.match(spoiled.breaches.join(), /Bo is not told.*no keep brings back/);
 });

@@ -55,17 +55,21 @@ const WebSocket = createRequire(`${ROOT}js/client/`)("ws");
 /** The SDK is chosen at run time, so it has no types here. */
 export class SdkClient implements Client {
   db: any;
-  private readonly storage: unknown;
+  private readonly memory: unknown;
   private app!: App;
 
-  constructor(private readonly sdk: any) {
-    this.storage = sdk.memory();
+  constructor(
+    private readonly sdk: any,
+    private readonly file?: string,
+  ) {
+    this.memory = sdk.memory();
   }
 
   async launch({ app, urls: url, ...rest }: Launch) {
     await this.db?.close();
+    const storage = this.file ? this.sdk.sqlite(this.file) : this.memory;
     // With a socket of its own it never falls back to requests, which the tap could not read.
-    const options = { schema: app.schema, storage: this.storage, url, WebSocket, connect: false };
+    const options = { schema: app.schema, storage, url, WebSocket, connect: false };
     [this.db, this.app] = [await this.sdk.open({ ...options, ...rest }), app];
   }
 
@@ -126,12 +130,14 @@ export class GoClient implements Client {
   constructor(
     private readonly host: DeviceHost,
     private readonly name: string,
+    private readonly file?: string,
   ) {}
 
   async launch({ app, user, ...rest }: Launch) {
     await this.call("open", {
       ...rest,
       as: user,
+      file: this.file,
       migrations: app.migrations,
       version: app.version,
     });
@@ -164,6 +170,11 @@ export class GoClient implements Client {
       this.call("sync"),
       () => {},
     );
+    await this.catchUp();
+  }
+
+  /** Unlike `sync`, it keeps the present connection. */
+  async catchUp() {
     await nudging(
       () => `${this.name} to catch up`,
       this.call("catch-up"),

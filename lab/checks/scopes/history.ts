@@ -69,8 +69,8 @@ export class History {
     const { world, random, space } = this;
     const client = (i: number) =>
       (i + this.name.length) % 2 === random.below(2)
-        ? new GoClient(world.go, `${this.name}-${i}`)
-        : new SdkClient(world.sdk);
+        ? new GoClient(world.go, `${this.name}-${i}`, world.newFile())
+        : new SdkClient(world.sdk, world.newFile());
     this.office = new Tablet(world, client(0), [space, this.elsewhere], random);
     const office: Claims = {
       sub: "office",
@@ -83,9 +83,9 @@ export class History {
     for (let i = 1; i <= 4; i++) {
       const chosen =
         i === 1
-          ? new SdkClient(world.sdk)
+          ? new SdkClient(world.sdk, world.newFile())
           : i === 2
-            ? new GoClient(world.go, `${this.name}-${i}`)
+            ? new GoClient(world.go, `${this.name}-${i}`, world.newFile())
             : client(i);
       this.tablets.push(new Tablet(world, chosen, [space], random));
       await this.signIn(this.tablets.at(-1)!, USERS[i - 1]);

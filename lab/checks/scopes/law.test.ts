@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { deflateRawSync } from "node:zlib";
 import { Writer } from "../../../js/client/src/wire/codec.js";
 import { Random } from "../../harness/random.ts";
+import { until } from "../../harness/wait.ts";
 import { GoClient, SdkClient } from "./clients.ts";
 import { difference, Judge, leakIn, LONG_AGO, stateOf, type Claims, type Owner } from "./judge.ts";
 import { drawVersions } from "./schemas.ts";
@@ -75,6 +76,89 @@ test("ten times the edits outside a scope add no bytes to its return", () =>
       }
       // Positions take another byte each, and the marks and the times pack differently.
       assert.ok(sizes[1] <= sizes[0] + 24, `${kind}: ${sizes[0]} bytes became ${sizes[1]}`);
+    }
+  }));
+
+for (const kind of ["sdk", "go"])
+  test(`a connected ${kind} tablet with a part hears that its held edit has been applied`, () =>
+    inWorld({ seed: "test-held", nodes: 1, isOrdinary: true }, async (world) => {
+      const [space, job] = ["g:depot", { collection: "jobs", id: "j" }];
+      const signIn = async (claims: Claims) => {
+        const client =
+          kind === "sdk" ? new SdkClient(world.sdk) : new GoClient(world.go, claims.sub);
+        await new Tablet(world, client, [space], new Random("")).signIn(claims, world.published[0]);
+        await client.sync();
+        return client;
+      };
+      const [ana, office] = [
+        await signIn(ANA),
+        await signIn({ ...ANA, sub: "sue", isWhole: true }),
+      ];
+      const backup = await world.backUp();
+      await office.save(space, { op: "create", ...job, set: { assignee: "ana" } });
+      await office.sync();
+      await ana.sync();
+      await ana.save(space, { op: "update", ...job, set: { title: "Pump" } });
+      await ana.sync();
+      await Promise.all([ana.disconnect(), office.disconnect()]);
+
+      await world.restore(backup);
+      await ana.sync();
+      assert.match((await ana.rejected())[0].reason, /^it is held/);
+      await office.sync();
+      await until("the released edit", async () => {
+        return (await ana.read(space)).jobs[0]?.title === "Pump" || undefined;
+      });
+      await (ana instanceof GoClient ? ana.catchUp() : ana.sync());
+      assert.deepEqual(await ana.rejected(), []);
+    }));
+
+test("after a restore of other scopes, the SDK delivers its edits and waits for the rules", () =>
+  inWorld({ seed: "test-narrowed", nodes: 1, isOrdinary: true }, async (world) => {
+    const [space, [first], ana] = ["g:depot", world.published, new SdkClient(world.sdk)];
+    const create = (id: string) =>
+      ana.save(space, { op: "create", collection: "jobs", id, set: { assignee: "ana" } });
+    await new Tablet(world, ana, [space], new Random("")).signIn(ANA, first);
+    await world.setRules({ byCrew: true });
+    const backup = await world.backUp();
+    await world.setRules({ byCrew: false });
+    await create("applied");
+    await ana.sync();
+    await ana.disconnect();
+    await create("pending");
+
+    await world.restore(backup, async () => {
+      await ana.sync();
+      assert.match(ana.db.details.denied[space], /rules publish/);
+      assert.equal((await world.records(space, first)).records.jobs.length, 2);
+    });
+    await until("her part", async () => {
+      const isBack = !ana.db.details.denied[space] && (await ana.read(space)).jobs.length === 2;
+      return isBack || undefined;
+    });
+  }));
+
+test("a user who returns to a tablet is not shown the part of the user before her", () =>
+  inWorld({ seed: "test-turns", nodes: 1, isOrdinary: true }, async (world) => {
+    const [first] = world.published;
+    const clients = { sdk: new SdkClient(world.sdk), go: new GoClient(world.go, "shared") };
+    for (const [kind, client] of Object.entries(clients)) {
+      const space = `g:${kind}`;
+      const tablet = new Tablet(world, client, [space], new Random(""));
+      const shown = async () => (await client.read(space)).jobs.map(({ id }: any) => id);
+      for (const sub of ["ana", "bo"]) {
+        await tablet.signIn({ ...ANA, sub }, first);
+        await client.save(space, {
+          op: "create",
+          collection: "jobs",
+          id: sub,
+          set: { assignee: sub },
+        });
+        await client.sync();
+        assert.deepEqual(await shown(), [sub]);
+      }
+      await tablet.signIn(ANA, first);
+      assert.deepEqual(await shown(), [], kind);
     }
   }));
 

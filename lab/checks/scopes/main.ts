@@ -8,6 +8,7 @@ const { values: flags } = parseArgs({
     seed: { type: "string", default: "1" },
     worlds: { type: "string", default: "1" },
     histories: { type: "string", default: "10" },
+    harsh: { type: "boolean" },
   },
 });
 const totals: Record<string, number> = {};
@@ -19,7 +20,7 @@ for (let i = 0; i < Number(flags.worlds); i++) {
       totals[what] = (totals[what] ?? 0) + count;
   };
   try {
-    await inWorld({ seed }, play);
+    await inWorld({ seed, isHarsh: flags.harsh }, play);
     console.log(`PASS seed ${seed}`);
   } catch (error) {
     console.log(`FAIL seed ${seed}: ${(error as Error).message}`);

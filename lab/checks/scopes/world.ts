@@ -11,6 +11,7 @@ import { DeviceHost } from "../../harness/devices/host.ts";
 import { loadSdk } from "../../harness/devices/load-sdk.js";
 import { findProduct, generateSchema, type Product } from "../../harness/product.js";
 import { Random } from "../../harness/random.ts";
+import { Turmoil } from "../../harness/turmoil.ts";
 import { until } from "../../harness/wait.ts";
 import type { App } from "./clients.ts";
 import { History } from "./history.ts";
@@ -26,6 +27,8 @@ export interface Setting {
   nodes?: number;
   /** By default the seed may choose nodes that take the rare paths of scopes all the time, or that have no room for their indexes. */
   isOrdinary?: boolean;
+  /** Three nodes are in `Turmoil` throughout each round, and tablets keep their stores on disk. */
+  isHarsh?: boolean;
 }
 
 const ROUNDS = 5;
@@ -64,6 +67,7 @@ export class World {
   private wrong?: Version;
   private isRolledBack = false;
   private backups = 0;
+  private files = 0;
 
   private constructor(
     private readonly setting: Setting,
@@ -79,16 +83,21 @@ export class World {
 
   /** Starts a cluster that has its first versions and its rules. */
   static async start(setting: Setting): Promise<World> {
-    const { product, dir, seed } = setting;
+    const { product, dir, seed, isHarsh } = setting;
     const random = new Random(`${seed}/world`);
-    const nodes = setting.nodes ?? (random.chance(0.5) ? 3 : 1);
+    const nodes = setting.nodes ?? (random.chance(0.5) || isHarsh ? 3 : 1);
     const env = {
       ...process.env,
       SHAPESHIFT_SCOPE_BYTES: random.chance(0.2) && !setting.isOrdinary ? "1" : "",
       LAB_SCOPE_STRESS: random.chance(0.5) && !setting.isOrdinary ? "1" : "",
     };
-    const cluster = await Cluster.start({ product, dir, nodes, env });
-    const world = new World(setting, random, cluster, await loadSdk(product));
+    const cluster = await Cluster.start({ product, dir, nodes, env, isHarsh });
+    const world = new World(
+      setting,
+      random,
+      cluster,
+      await loadSdk(product, ...(isHarsh ? ["storage/sqlite"] : [])),
+    );
     for (let count = 2 + random.below(2); count > 0; count--) await world.publish();
     await world.setRules();
     return world;
@@ -98,12 +107,16 @@ export class World {
     const histories = Array.from({ length: count }, (_, i) => new History(this, String(i)));
     const all = (act: (history: History) => unknown) =>
       Promise.race([Promise.all(histories.map(act)), this.cluster.crashed]);
+    const turmoil = this.setting.isHarsh
+      ? new Turmoil(this.cluster, new Random(`${this.seed}/turmoil`))
+      : undefined;
     await all((history) => history.begin());
     for (let round = 0; round < ROUNDS && this.findings.length === 0; round++) {
       await all((history) => history.mark());
       this.willRestore = round > 0 && this.random.chance(0.15);
       const backup = this.willRestore && (await this.backUp());
-      await Promise.all([all((history) => history.work(STEPS_PER_ROUND)), this.killANode()]);
+      const work = all((history) => history.work(STEPS_PER_ROUND));
+      await Promise.all([work, turmoil?.during(work) ?? this.killANode()]);
       await all((history) => history.settle());
       if (backup) await all((history) => history.goOffline());
       await (backup ? this.restore(backup) : this.changeCatalog());
@@ -113,6 +126,7 @@ export class World {
     if (this.findings.length === 0) await all((history) => history.finish());
     for (const { internalError } of this.cluster.nodes) if (internalError) this.find(internalError);
     this.count("histories", count);
+    for (const [what, times] of Object.entries(turmoil?.tally ?? {})) this.count(what, times);
   }
 
   async close(): Promise<void> {
@@ -120,6 +134,11 @@ export class World {
     fs.writeFileSync(`${this.setting.dir}/story.txt`, this.story.join("\n"));
     this.go.close();
     await this.cluster.close();
+  }
+
+  /** A new file for a tablet's store, unless it is to be in memory. */
+  newFile(): string | undefined {
+    return this.setting.isHarsh ? `${this.setting.dir}/tablet-${++this.files}.db` : undefined;
   }
 
   count(what: string, times = 1): void {
@@ -209,9 +228,13 @@ export class World {
   async setRules(policy?: Partial<Policy>): Promise<void> {
     const inUse = this.published.slice(0, this.isRolledBack ? -1 : undefined);
     this.policy = { ...drawPolicy(this.random, this.random.pick(inUse)), ...policy };
+    this.event("new rules", await this.publishRules());
+  }
+
+  private async publishRules(): Promise<string> {
     const source = JSON.stringify(rulesOf(this.policy));
     await this.api.must("/v1/admin/rules/publish", { file: { name: "rules.yaml", source } });
-    this.event("new rules", source);
+    return source;
   }
 
   private async changeCatalog(): Promise<void> {
@@ -254,7 +277,7 @@ export class World {
     await this.cluster.startNode(node);
   }
 
-  private async backUp(): Promise<string> {
+  async backUp(): Promise<string> {
     const backup = `${this.setting.dir}/backups/${++this.backups}`;
     fs.mkdirSync(`${this.setting.dir}/backups`, { recursive: true });
     await this.cluster.command("backup", backup);
@@ -262,10 +285,12 @@ export class World {
   }
 
   /** A later backup beside the one that is restored has the erasures. */
-  private async restore(backup: string): Promise<void> {
+  async restore(backup: string, beforeRules?: () => Promise<void>): Promise<void> {
     await this.backUp();
     await this.cluster.wipe();
     await this.cluster.command("restore", backup, "--keep-tokens");
+    await beforeRules?.();
+    await this.publishRules(); // since nothing is left to say that they are the latest
     this.event("restores");
   }
 }

@@ -1,4 +1,4 @@
-// Package scenario reads the files that say what a fleet is and does. docs/fleet.md describes each
+// Package scenario reads the files that say what a fleet is and does. lab/fleet.md describes each
 // key. Nothing here knows any schema: a workload that nobody has seen needs a file, not code.
 package scenario
 

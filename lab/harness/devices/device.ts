@@ -72,6 +72,8 @@ export interface DeviceOptions {
   app: App;
   /** The SDK must then sync through plain requests. Other clients ignore it. */
   blocksWebSockets?: boolean;
+  /** The file of its store. Without one, the SDK and the Go client keep theirs in memory. */
+  file?: string;
 }
 
 /** One version of an app. */

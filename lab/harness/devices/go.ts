@@ -22,8 +22,8 @@ export class GoDevice implements Device {
   }
 
   async install(app: App) {
-    const [{ urls, spaces, token }, { migrations, version }] = [this.options, app];
-    await this.call("open", { urls, spaces, token, migrations, version });
+    const [{ urls, spaces, token, file }, { migrations, version }] = [this.options, app];
+    await this.call("open", { urls, spaces, token, file, migrations, version });
     this.app = app;
   }
 

@@ -1,4 +1,4 @@
-// A device that runs the TypeScript SDK, in this process and on storage in memory.
+// A device that runs the TypeScript SDK, in this process.
 
 import { nudging } from "../wait.ts";
 import { changedCopy, changedFields, jsonCopy, Refusal } from "./device.ts";
@@ -9,6 +9,7 @@ import type { App, Conflict, Device, DeviceOptions, Edit, Op, Row, Style } from 
 interface Sdk {
   open(options: object): Promise<Database>;
   memory(): unknown;
+  sqlite(file: string): unknown;
   ShapeshiftError: new () => Error & { code: string };
 }
 
@@ -52,7 +53,7 @@ interface Database {
 
 export class SdkDevice implements Device {
   readonly client = "sdk";
-  private readonly storage: unknown;
+  private readonly memory: unknown;
   private db!: Database;
   private app!: App;
 
@@ -60,7 +61,7 @@ export class SdkDevice implements Device {
     private readonly sdk: Sdk,
     private readonly options: DeviceOptions,
   ) {
-    this.storage = sdk.memory();
+    this.memory = sdk.memory();
   }
 
   static async open(sdk: Sdk, options: DeviceOptions): Promise<Device> {
@@ -71,8 +72,8 @@ export class SdkDevice implements Device {
 
   async install(app: App) {
     await this.db?.close();
-    const { urls: url, spaces, token, user, blocksWebSockets } = this.options;
-    const [schema, storage] = [app.schema, this.storage];
+    const { urls: url, spaces, token, user, blocksWebSockets, file } = this.options;
+    const [schema, storage] = [app.schema, file ? this.sdk.sqlite(file) : this.memory];
     const options = { schema, storage, url, spaces, token, user, connect: false };
     this.db = await this.sdk.open({ ...options, blocksWebSockets });
     this.app = app;

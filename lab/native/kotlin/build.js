@@ -13,10 +13,20 @@ export const run = promisify(execFile);
  * @param {string} dir
  * @param {string[]} sources Folders.
  * @param {{ migrations: string, version: number, into: string }[]} schemas Each goes into a Kotlin package, or "".
+ * @param {string[]} jars Other libraries that it needs.
  */
-export async function buildApp(server, dir, sources, schemas) {
+export async function buildApp(server, dir, sources, schemas, jars = []) {
   const code = `${dir}/src/main/kotlin`;
-  fs.cpSync(`${ROOT}kotlin/example/pom.xml`, `${dir}/pom.xml`);
+  const pom = fs.readFileSync(`${ROOT}kotlin/example/pom.xml`, "utf8");
+  const others = jars.map(
+    (jar, i) =>
+      `<dependency><groupId>local</groupId><artifactId>jar${i}</artifactId><version>1</version><scope>system</scope><systemPath>${jar}</systemPath></dependency>`,
+  );
+  fs.mkdirSync(dir, { recursive: true });
+  fs.writeFileSync(
+    `${dir}/pom.xml`,
+    pom.replace("</dependencies>", `${others.join("")}</dependencies>`),
+  );
   for (const folder of sources) fs.cpSync(folder, code, { recursive: true });
   for (const { migrations, version, into } of schemas) {
     const out = `${code}/${into}/Schema.kt`;

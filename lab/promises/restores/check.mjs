@@ -292,6 +292,7 @@ export function check(record) {
         v = c === "jobs" || c === "customers" ? 2 : 1,
         stored = views[v][space][c].find((rec) => rec.id === id),
         rec = stored && plain(v, c, stored);
+      if (!rec) continue; // `judge` has reported it, unless it was deleted.
       const where = `${space} ${name}`;
       for (const { remove, key } of list.filter((e) => e.remove)) {
         // A restore can put an addition after its removal. Unless one device made both, that must be a conflict.
@@ -323,7 +324,7 @@ export function check(record) {
             `${where}: ${e.key}, under ${item.state}`,
           );
       }
-      for (const e of rec ? list : [])
+      for (const e of list)
         for (const [field, value] of Object.entries(e.set ?? {})) {
           if (value !== e.key || rec[field] === value) continue;
           const rivals = list.filter((x) => x !== e && x.set?.[field]),

@@ -18,6 +18,7 @@ import {
   SPACES,
   VERSIONS,
 } from "./model.mjs";
+import { tamper } from "./tamper.mjs";
 import { goDevice, httpWriter } from "./writers.mjs";
 
 const { values: opt } = parseArgs({
@@ -27,6 +28,7 @@ const { values: opt } = parseArgs({
     rounds: { type: "string", default: "3" },
     skip: { type: "string", default: "" }, // Any of restores, faults, kills, moves, namesakes, own, go and http.
     keep: { type: "boolean" },
+    tamper: { type: "boolean" },
   },
 });
 const has = (what) => !opt.skip.split(",").includes(what),
@@ -293,4 +295,8 @@ if (opt.keep)
     fs.writeFileSync(`${w.dir}/${space}.log`, await c.cli("log", space, "--json", "--bases"));
 log("server", { views, conflicts });
 for (const line of internalErrors()) log("wrong", { wrong: ["D68", "an internal error", line] });
-process.exit(report(check(load(`${w.dir}/record`))));
+const record = load(`${w.dir}/record`),
+  result = check(record),
+  missed = opt.tamper ? tamper(record, result) : 0;
+if (missed) console.log(`FAIL: the checker missed ${missed} spoiled records`);
+process.exit(report(result) || missed ? 1 : 0);

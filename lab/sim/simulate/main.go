@@ -1,4 +1,4 @@
-// Simulate runs the simulator on a range of seeds. docs/testing.md describes it.
+// Simulate runs the simulator on a range of seeds. lab/testing.md describes it.
 package main
 
 import (

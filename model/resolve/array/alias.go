@@ -151,6 +151,9 @@ func (r *resolution) adopt(t schema.Type, base, value any) (_, _ any) {
 	}
 	id, fresh := items.ID(list(value)[0]), adoptedID(t, r.by.Op)
 	r.noteAlias(path{{key: id}}, fresh)
+	if r.child(r.logged, fresh) == nil { // release 0.3 left the removals waiting, and what it has logged stands
+		r.adopted = id
+	}
 	return renamed(base, map[string]string{id: fresh}), renamed(value, map[string]string{id: fresh})
 }
 

@@ -445,12 +445,15 @@ func (e *editor) setWhole(family schema.Slot, w whole) {
 }
 
 // add adds a claim, in place of an earlier one that the same device has on the same thing.
-func (n *node) add(c claim) {
+func (n *node) add(c claim) { n.addBeside(c, nil) }
+
+// addBeside is [node.add], but leaves the author's claims for which stays is true, unless that is nil.
+func (n *node) addBeside(c claim, stays func(*claim) bool) {
 	kept, count, first := 0, 0, 0
 	for i := range n.claims {
 		other := &n.claims[i]
 		if other.kind == c.kind && (c.kind != wrote || other.slot == c.slot && other.field == c.field) {
-			if !other.by.IsColleague(c.by) && !c.by.First.Before(other.by.First) {
+			if !other.by.IsColleague(c.by) && !c.by.First.Before(other.by.First) && (stays == nil || !stays(other)) {
 				continue
 			} else if count++; count == 1 {
 				first = kept

@@ -164,7 +164,8 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 const strayIsTold = "a change vanishes in silence"
 
 func (e *edit) stray(parent, id string, old, new any) (isBorn bool) {
-	if holder, there := e.holderOf(id, e.job); parent == "" && holder != "" && holder != e.job && e.isReturning() {
+	follows := parent == "" && new != nil && e.isReturning() // a removal stays a stray
+	if holder, there := e.holderOf(id, e.job); follows && holder != "" && holder != e.job {
 		e.changeIn(holder, there, old, new)
 		return false
 	}

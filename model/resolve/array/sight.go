@@ -195,7 +195,7 @@ func (r *resolution) isLater(c *claim) bool {
 
 // wasOvertaken reports whether a claim was made elsewhere while the author's change waited for its item to arrive.
 func (r *resolution) wasOvertaken(st *site, paths []path, c *claim) bool {
-	return r.strayed != nil && !c.atBirth && r.landing[c.by] == 0 && r.strayed.Before(c.by.First) && !r.saw(st, paths, c, false)
+	return r.strayed != nil && r.cameAfter(c, *r.strayed) && !r.saw(st, paths, c, false)
 }
 
 // isMeant reports whether the author of a later claim had seen this op, and so meant to replace it.

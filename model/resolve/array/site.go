@@ -67,7 +67,7 @@ func (r *resolution) commit(st *site, value any) forms {
 	}
 	for _, w := range st.writes {
 		n := r.node(w.form, w.path)
-		n.add(claim{by: r.by, kind: wrote, slot: r.slots[w.form].ID, field: w.name})
+		n.addBeside(claim{by: r.by, kind: wrote, slot: r.slots[w.form].ID, field: w.name}, r.outranksStrays(w.path))
 		n.remember(w.name, r.at(st.before[w.form], w.path))
 	}
 	return after

@@ -19,6 +19,26 @@ func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 	return state, landed
 }
 
+// landRemovals makes the colleagues' removals that have waited for an item which a kept stray has added under a new id. Nothing else would make them,
+// and one that has been kept has no conflict any longer.
+func (r *resolution) landRemovals(state forms) (_ forms, landed bool) {
+	isRemoval := func(s stray) bool {
+		isOfWhole := s.to.ID == "" && len(s.path) == 1 && r.Family.form(s.slot) >= 0
+		return isOfWhole && r.at(s.value, s.path) == nil && s.by.IsColleague(r.by)
+	}
+	for key := r.keyOf(r.adopted); r.adopted != ""; landed = true {
+		waiting := r.book.get(key).strays
+		i := slices.IndexFunc(waiting, isRemoval)
+		if i < 0 {
+			break
+		}
+		removal := waiting[i]
+		r.leaveStrays(key, slices.Delete(slices.Clone(waiting), i, i+1), &removal)
+		state = r.land(state, []stray{removal})
+	}
+	return state, landed
+}
+
 // takeStrays closes and returns the next change that can land in the first of some outermost items, with the like changes of its op that are
 // next in any of them. To land costs a pass over the whole value, so those share one.
 func (r *resolution) takeStrays(state forms, ids []string) (taken []stray) {
@@ -86,4 +106,21 @@ func (s *session) leaveStrays(key entryKey, left []stray, done *stray) {
 		s.result.Closed = append(s.result.Closed, done.conflict())
 		s.result.Opened = slices.DeleteFunc(s.result.Opened, func(c lens.Conflict) bool { return c.ID() == done.conflict() })
 	}
+}
+
+// outranksStrays returns nil unless a stray is landing in an item for which others still wait. It then tells the claims to which those may
+// have to give way. The stray's own claim cannot stand in for them, since strays do not give way to each other.
+func (r *resolution) outranksStrays(p path) func(*claim) bool {
+	if r.strayed == nil {
+		return nil
+	}
+	waiting := r.book.get(r.keyOf(p.top())).strays
+	return func(c *claim) bool {
+		return slices.ContainsFunc(waiting, func(s stray) bool { return r.cameAfter(c, s.by.First) })
+	}
+}
+
+// cameAfter reports whether a claim was made elsewhere after a stray began to wait.
+func (r *resolution) cameAfter(c *claim, strayed field.Rank) bool {
+	return !c.atBirth && r.landing[c.by] == 0 && strayed.Before(c.by.First)
 }

@@ -53,6 +53,11 @@ func (e *edit) once(parent string, base, value []any) (_, _ []any) {
 func (e *edit) adopt(id string) {
 	t := e.server.Translator()
 	fresh := items.RowID(e.job, array.AdoptedID(t.Slot(t.Catalog().Version(1).Table("jobs").Field("items").Slot).Def.Type, e.by.key))
+	for _, w := range e.waiting[e.job] {
+		if w.id == id && w.new == nil && w.edit.by.author != e.by.author {
+			w.id = fresh
+		}
+	}
 	isAwaited := slices.ContainsFunc(e.waiting[e.job], func(w *waiting) bool { return w.id == fresh && w.new == nil })
 	law(isAwaited || slices.Contains(e.after.lists[e.job], fresh), "a kept stray does nothing", id)
 	e.aliases[e.job+id] = fresh

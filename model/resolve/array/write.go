@@ -56,6 +56,8 @@ type Write struct {
 	MeetsWhole bool
 	// Winner is the op whose side an [Undo] takes back.
 	Winner lens.OpKey
+	// Logged is the slot's value after a [Land] that has been decided before.
+	Logged any
 }
 
 // Purpose says what a write's base stands for.
@@ -130,6 +132,9 @@ type resolution struct {
 	revives bool
 	// strayed is the rank of the change when it began to wait for its item, if it has waited.
 	strayed *field.Rank
+	// adopted is the former id of an item that a kept stray adds, and logged is that of the [Write].
+	adopted string
+	logged  any
 
 	losses  []loss
 	arrived []string // the outermost items in which something has been added
@@ -166,7 +171,7 @@ func (r *resolution) settles() bool { return r.mode == undoing || r.mode == adop
 // take sets the resolution up for a write.
 func (r *resolution) take(w *Write) {
 	r.note(w.ItemNotes)
-	r.winner = w.Winner
+	r.winner, r.logged = w.Winner, w.Logged
 	r.sight = [...]sight{Replace: byCursor, Undo: byRecord, Land: byBase}[w.Purpose]
 	r.mode, r.revives = [...]mode{Recreate: recreating, Undo: undoing, Land: adopting}[w.Purpose], r.by.WholeCopy
 }
@@ -192,7 +197,8 @@ func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
 	after = r.commit(live, r.holder(live, t, nil, "", r.base, value, r.before[r.form]))
 	r.report(after)
 	after, landed := r.landStrays(after)
-	return after, live.isPlain() && !landed
+	after, removed := r.landRemovals(after)
+	return after, live.isPlain() && !landed && !removed
 }
 
 // finish finds the smallest cell that gives a family its forms, and lets the other families follow.

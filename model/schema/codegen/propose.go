@@ -206,7 +206,7 @@ func (p *proposer) change(scope string, old, new member) {
 	case old.kind == listKind && is.Kind == schema.Array, was.Kind == schema.Array && new.kind == listKind:
 		p.step("alter", path, "type: "+new.kind)
 	case old.kind == listKind || new.kind == listKind:
-		p.comment("%s becomes a %s. docs/cookbook.md has recipes that keep its values; these two steps hide them.", path, new.kind)
+		p.comment("%s becomes a %s. docs/reference/cookbook.md has recipes that keep its values; these two steps hide them.", path, new.kind)
 		p.step("remove", path)
 		p.step("add", path, new.keys())
 	case was.Equal(is):

@@ -22,7 +22,7 @@ import (
 // repository.
 func Vectors(root string) (scripts []story.Script, err error) {
 	paths, _ := filepath.Glob(filepath.Join(root, "spec", "vectors", "lenses", "*.yaml"))
-	for _, path := range append(paths, filepath.Join(root, "docs", "cookbook.md")) {
+	for _, path := range append(paths, filepath.Join(root, "docs", "reference", "cookbook.md")) {
 		more, err := compileFile(root, path)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)

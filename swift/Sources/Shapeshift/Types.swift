@@ -82,7 +82,7 @@ public struct Upload: Decodable, Hashable, Sendable {
     public let refusal: String?
 }
 
-/// Two edits have collided, and this device made one of them. docs/sdk.md explains the fields.
+/// Two edits have collided, and this device made one of them. docs/reference/sdk.md explains the fields.
 public struct Conflict: Decodable, Hashable, Sendable {
     public enum Side: Sendable { case won, lost }
 

@@ -70,7 +70,8 @@ type Notes struct {
 	Notes []Note `json:"notes,omitempty"`
 }
 
-// Revoked has, by subject, the last Unix second in which a token that is now revoked was issued.
+// Revoked has, by subject, the last Unix second in which a token that is now revoked was issued. Keys that are too long to be subjects
+// have other cutoffs, such as that of scopes.
 type Revoked = map[string]int64
 
 // A Restore names a backup and says how many parts it has. In an answer it also says which of them
@@ -104,6 +105,8 @@ type RestoreEnd struct {
 	Refill bool `json:"refill,omitempty"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.
 	RevokeAll bool `json:"revokeAll,omitempty"`
+	// RevokeScopes serves no part of a space until rules are published, since the catalog's scopes may not be the latest.
+	RevokeScopes bool `json:"revokeScopes,omitempty"`
 	// Erasing keeps devices and programs waiting while the caller repeats erasures, until the request comes again without it.
 	Erasing bool `json:"erasing,omitempty"`
 }

@@ -1,5 +1,5 @@
 // Package sinktest compares a sink's tables with the HTTP view. It shares no code with the sink: it
-// goes by what docs/office.md says of names and types.
+// goes by what docs/reference/office.md says of names and types.
 package sinktest
 
 import (

@@ -26,6 +26,7 @@ const (
 
 // A forecast is the writes that a run is expected to make to one field.
 type forecast struct {
+	name   fieldOf
 	head   *head
 	lag    lag
 	writes []expectedWrite
@@ -44,8 +45,10 @@ type forecast struct {
 	heads    []resolve.Head
 	isClosed bool
 
-	// resolved gets the first few writes. The fields after it are set before it is closed.
+	// resolved gets the first few writes. The fields after it are set before it is closed. It is nil in a batch, where all that will be
+	// resolved has been, and given counts the writes that have been asked for.
 	resolved    chan *expectedWrite
+	given       int
 	hasCaughtUp bool
 	encoded     string // the head after the last write, if it is to be kept as bytes
 	took        time.Duration
@@ -66,35 +69,46 @@ type expectedWrite struct {
 //
 // The caller must call [Space.EndForecast] before it tries any other op under one of their numbers, and before the work ends.
 func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) {
-	var edit wire.Edit
-	simple, work := map[fieldOf]bool{}, &forecasting{resolver: s.layout.resolver}
-	for body := range bodiesIn(rows) {
-		if s.source.Err() != nil {
-			break
-		}
-		stamp.Position, stamp.Op.Seq = stamp.Position+1, stamp.Op.Seq+1
-		if len(body) <= wire.MaxEditBytes && edit.Decode(body) == nil && s.mayNeedHead(edit.Ops, stamp.Version) {
-			stamp.Time = cmp.Or(edit.Time, now)
-			v := s.viewOf(&edit.Ops[0], &stamp, rejected)
-			v.expect(work, body, simple)
-		}
-	}
+	work := s.expectAll(stamp, editsIn(rows), now, rejected)
 	for _, f := range s.forecasts {
 		f.resolved = make(chan *expectedWrite, len(f.writes))
 		f.mayEncode = f.head.steps+len(f.writes) >= keptHeadSteps && f.head.bytes < expansion*encodedHeadBytes
 	}
-	work.tail = tail{chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}
+	work.tail = tail{links: s.tail.links, chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}
 	work.ownTail = work.tail
 	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)/2, 1), len(s.forecasts)) { // they never yield, so half of the cores stay free
 		go work.run()
 	}
 }
 
-func bodiesIn(rows []string) iter.Seq[string] {
-	return func(yield func(string) bool) {
+// expectAll makes the forecasts of some edits, but resolves nothing yet.
+func (s *Space) expectAll(stamp lens.Stamp, edits iter.Seq2[string, *wire.Edit], now, rejected uint64) *forecasting {
+	simple, work := map[fieldOf]bool{}, &forecasting{resolver: s.layout.resolver, maxBytes: maxForecastBytes}
+	for body, edit := range edits {
+		if s.source.Err() != nil {
+			break
+		}
+		stamp.Position, stamp.Op.Seq = stamp.Position+1, stamp.Op.Seq+1
+		if s.mayNeedHead(edit.Ops, stamp.Version) {
+			stamp.Time = cmp.Or(edit.Time, now)
+			v := s.viewOf(&edit.Ops[0], &stamp, rejected)
+			v.expect(work, body, simple)
+		}
+	}
+	return work
+}
+
+// editsIn ranges over some bodies, each with its edit. That has no ops if it cannot be read, and is valid until the next.
+func editsIn(rows []string) iter.Seq2[string, *wire.Edit] {
+	return func(yield func(string, *wire.Edit) bool) {
+		var edit wire.Edit
 		for _, row := range rows {
 			for bodies := wire.NewReader(row); bodies.More(); {
-				if !yield(bodies.Text()) {
+				body := bodies.Text()
+				if len(body) > wire.MaxEditBytes || edit.Decode(body) != nil {
+					edit.Ops = edit.Ops[:0]
+				}
+				if !yield(body, &edit) {
 					return
 				}
 			}
@@ -131,7 +145,7 @@ func (v *view) expect(work *forecasting, body string, simple map[fieldOf]bool) {
 				simple[name] = true
 				continue
 			}
-			f := &forecast{work: work}
+			f := &forecast{name: name, work: work}
 			h, f.lag = v.laggingHead(name)
 			f.head, f.through, f.lag.places = h, h.through, slices.Clone(f.lag.places)
 			h.forecast, v.forecasts, work.steps = f, append(v.forecasts, f), append(work.steps, f)
@@ -158,6 +172,7 @@ type forecasting struct {
 	// can follow close behind, and need not wait for a busy field's last write before it has another field's first.
 	steps        []*forecast
 	begun, bytes atomic.Int64
+	maxBytes     int64
 }
 
 func (w *forecasting) run() {
@@ -190,7 +205,7 @@ func (f *forecast) step(t *tail) (goesOn bool) {
 		f.head.catchUp(w.resolver, t, &f.lag)
 		f.hasCaughtUp, f.lag, f.heads = true, lag{}, []resolve.Head{f.head.Head}
 	}
-	if f.taken == len(f.writes) || f.isEnded.Load() || w.bytes.Load() >= maxForecastBytes {
+	if f.taken == len(f.writes) || f.isEnded.Load() || w.bytes.Load() >= w.maxBytes {
 		return false
 	}
 	write, ok := &f.writes[f.taken], false
@@ -202,7 +217,9 @@ func (f *forecast) step(t *tail) (goesOn bool) {
 	}
 	write.after = f.heads[0]
 	w.bytes.Add(int64(write.after.AddedBytes(&write.effect)))
-	f.resolved <- write
+	if f.resolved != nil {
+		f.resolved <- write
+	}
 	if f.taken++; f.taken < len(f.writes) {
 		return true
 	} else if f.mayEncode && write.after.Size() < encodedHeadBytes {
@@ -217,12 +234,23 @@ func (v *view) takeForecast(name fieldOf) (_ lens.Effect, ok bool) {
 	if h == nil || h.forecast == nil || h.forecast.through != h.through || !v.isCurrent(name, h) {
 		return lens.Effect{}, false
 	}
-	write := <-h.forecast.resolved
+	write := h.forecast.next()
 	if write == nil || write.stamp != *v.stamp {
 		return lens.Effect{}, false
 	}
 	h.forecast.through, v.staged = write.stamp.Position, append(v.staged, stagedHead{h, name, write.after})
 	return write.effect, true
+}
+
+// next returns the next write that has been resolved, or nil if there will be no more.
+func (f *forecast) next() *expectedWrite {
+	if f.resolved != nil {
+		return <-f.resolved
+	} else if f.given == f.taken {
+		return nil
+	}
+	f.given++
+	return &f.writes[f.given-1]
 }
 
 // endForecast waits until no other goroutine uses the head.
@@ -231,9 +259,11 @@ func (h *head) endForecast() {
 	if f == nil {
 		return
 	}
-	f.isEnded.Store(true)
-	f.advance(&f.work.ownTail) // its other steps may be far down the line
-	for range f.resolved {
+	if f.resolved != nil {
+		f.isEnded.Store(true)
+		f.advance(&f.work.ownTail) // its other steps may be far down the line
+		for range f.resolved {
+		}
 	}
 	if h.forecast = nil; !f.hasCaughtUp {
 		h.through, h.steps = 0, 0 // so that it is derived again, or dropped

@@ -141,6 +141,16 @@ func (all *Standbys) Forget(loading uint64, name string) {
 	new(all.remove(standbyName{loading, name})).free()
 }
 
+// ForgetRewritten drops the marks of a view's space if its past has been rewritten since they were made, as by an erasure.
+func (all *Standbys) ForgetRewritten(v *space.View) {
+	all.mu.Lock()
+	s, has := all.all[standbyName{v.Facts().Loading, v.Name()}]
+	all.mu.Unlock()
+	if has && s.past != v.Past() {
+		all.Forget(v.Facts().Loading, v.Name())
+	}
+}
+
 // ForgetReplica drops those of all its spaces.
 func (all *Standbys) ForgetReplica(loading uint64) {
 	all.mu.Lock()

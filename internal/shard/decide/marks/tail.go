@@ -2,7 +2,9 @@ package marks
 
 import (
 	"slices"
+	"sort"
 	"strings"
+	"unsafe"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -13,10 +15,11 @@ import (
 // A tail has the steps that the pages may lack. Each names the step before it on the same record, so reading a record costs nothing
 // for the edits of others. The bytes never change once they are written.
 type tail struct {
-	// chunks has the bytes, so that they need not be copied as the tail grows. A step's place is 1 more than its chunk's index times
-	// chunkBytes, plus its offset. A step that is longer than a chunk has one to itself.
+	// links are in the order of the log. A step's place is 1 more than its index here.
+	links []link
+	// chunks has the bytes, so that they need not be copied as the tail grows. A step that is longer than a chunk has one to itself.
 	chunks  [][]byte
-	bytes   int
+	bytes   int // of the chunks
 	sources []source
 	numbers map[source]int
 	last    int // the source of the last step
@@ -27,6 +30,15 @@ type tail struct {
 	passed   int // how many steps on other fields the search for those has passed over
 }
 
+// A link is what a search needs of a step. The links of a busy record's steps lie far closer together than their bytes.
+type link struct {
+	position uint64
+	previous uint32      // the place of the step before it on its record
+	filed    schema.Slot // see [Layout.fieldOf]
+	source   uint32
+	start    uint32 // the index of its chunk times chunkBytes, plus its offset
+}
+
 // A source is what the steps of one writer's run have in common.
 type source struct {
 	epoch, revision, writer uint64
@@ -35,7 +47,10 @@ type source struct {
 }
 
 func (t *tail) sourceOf(stamp *lens.Stamp, revision uint64) int {
-	from := source{stamp.Epoch, revision, stamp.Op.Writer, stamp.Version, stamp.Subject, stamp.Author}
+	return t.numberOf(source{stamp.Epoch, revision, stamp.Op.Writer, stamp.Version, stamp.Subject, stamp.Author})
+}
+
+func (t *tail) numberOf(from source) int {
 	if t.last < len(t.sources) && t.sources[t.last] == from {
 		return t.last
 	}
@@ -75,9 +90,7 @@ func (l *Layout) fieldOf(step *lens.Step, note string) schema.Slot {
 // add appends a step that follows another, and returns its place. body is an edit that has only the step's op, or "".
 func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision uint64, body, note string) uint32 {
 	stamp := &step.Stamp
-	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(t.step[:0], previous), stamp.Position), field)
-	b = wire.AppendUint(b, t.sourceOf(stamp, revision))
-	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, stamp.Op.Seq), stamp.Op.Index), step.Index), stamp.Time)
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(t.step[:0], stamp.Op.Seq), stamp.Op.Index), step.Index), stamp.Time)
 	if step.Op != nil && body == "" {
 		t.op = wire.AppendOp(step.Op, t.op[:0])
 		body = wire.Freeze(t.op)
@@ -91,10 +104,11 @@ func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision
 		last, t.chunks = last+1, append(t.chunks, make([]byte, 0, max(len(b), chunkBytes*min(len(t.chunks), 1)))) // most tails are short
 		t.bytes += cap(t.chunks[last])
 	}
-	place, room := uint32(last*chunkBytes+len(t.chunks[last])+1), cap(t.chunks[last])
+	start, room := uint32(last*chunkBytes+len(t.chunks[last])), cap(t.chunks[last])
 	t.chunks[last] = append(t.chunks[last], b...)
 	t.bytes += cap(t.chunks[last]) - room
-	return place
+	t.links = append(t.links, link{stamp.Position, previous, field, uint32(t.sourceOf(stamp, revision)), start})
+	return uint32(len(t.links))
 }
 
 // appendEffect appends an effect, and then the conflicts of its whole record if it has one. Those may be thousands, and no head needs them.
@@ -110,9 +124,7 @@ func appendEffect(b []byte, effect *lens.Effect) []byte {
 // chunkBytes leaves room for a seal in two blocks of the scratch file.
 const chunkBytes = 32<<10 - 64
 
-func (t *tail) at(place uint32) wire.Reader {
-	return wire.NewReader(wire.Freeze(t.chunks[(place-1)/chunkBytes][(place-1)%chunkBytes:]))
-}
+func (t *tail) bytesOf(l *link) []byte { return t.chunks[l.start/chunkBytes][l.start%chunkBytes:] }
 
 // after returns the places of the steps after a position, oldest first, in a list that ends at a place. They begin with the last that replaces
 // the record, if any does, and are valid until the next call.
@@ -125,18 +137,17 @@ func (t *tail) after(position uint64, last uint32) []uint32 {
 func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uint32, areOrdinary bool) {
 	areOrdinary = field != anyField
 	for t.found, t.passed = t.found[:0], 0; last != 0; {
-		r := t.at(last)
-		previous := r.Uint32()
-		if r.Uint() <= position {
+		l := &t.links[last-1]
+		if l.position <= position {
 			break
 		}
-		filed := schema.Slot(r.Uint())
-		if areOrdinary = areOrdinary && isOrdinary(filed); !areOrdinary || filed == field || filed == severalFields {
+		areOrdinary = areOrdinary && isOrdinary(l.filed)
+		if !areOrdinary || l.filed == field || l.filed == severalFields {
 			t.found = append(t.found, last)
 		} else {
 			t.passed++
 		}
-		if last = previous; filed == wholeRecord {
+		if last = l.previous; l.filed == wholeRecord {
 			break
 		}
 	}
@@ -155,11 +166,11 @@ func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string
 
 // readWithoutConflicts is read, but leaves out the conflicts of a whole record. They are the rest.
 func (t *tail) readWithoutConflicts(place uint32, step *lens.Step) (revision uint64, note string, rest wire.Reader) {
-	r := t.at(place)
-	_, position, _, from := r.Uint(), r.Uint(), r.Uint(), &t.sources[r.Uint()]
+	l := &t.links[place-1]
+	r, from := wire.NewReader(wire.Freeze(t.bytesOf(l))), &t.sources[l.source]
 	key := lens.OpKey{Writer: from.writer, Seq: r.Uint(), Index: r.Uint32()}
 	step.Index, step.Op, step.Effect = int(r.Uint()), nil, nil
-	step.Stamp = lens.Stamp{Epoch: from.epoch, Position: position, Version: from.version, Subject: from.subject, Author: from.author, Op: key, Time: r.Uint()}
+	step.Stamp = lens.Stamp{Epoch: from.epoch, Position: l.position, Version: from.version, Subject: from.subject, Author: from.author, Op: key, Time: r.Uint()}
 	if body := r.Text(); body != "" {
 		_ = t.edit.Decode(body) // it has been decoded before
 		step.Op, t.edit.Ops[0].Key = &t.edit.Ops[0], step.Key
@@ -172,28 +183,46 @@ func (t *tail) readWithoutConflicts(place uint32, step *lens.Step) (revision uin
 }
 
 // filedUnder returns what the step at a place is filed under.
-func (t *tail) filedUnder(place uint32) schema.Slot {
-	r := t.at(place)
-	_, _, filed := r.Uint(), r.Uint(), r.Uint()
-	return schema.Slot(filed)
-}
+func (t *tail) filedUnder(place uint32) schema.Slot { return t.links[place-1].filed }
 
 func isOrdinary(filed schema.Slot) bool { return filed != anyField && filed != wholeRecord }
+
+// size returns about how much memory the tail holds.
+func (t *tail) size() int {
+	return t.bytes + cap(t.links)*int(unsafe.Sizeof(link{})) + perWriter*len(t.sources)
+}
+
+// dropThrough drops the steps through a position, and returns by how much the places of the others have fallen. It copies none of
+// their bytes, since a fold may take only the front of a long tail, and the space's writers wait meanwhile.
+func (t *tail) dropThrough(position uint64) (dropped uint32) {
+	count := sort.Search(len(t.links), func(i int) bool { return t.links[i].position > position })
+	kept, firstChunk := tail{links: append([]link(nil), t.links[count:]...)}, len(t.chunks)
+	if len(kept.links) > 0 {
+		firstChunk = int(kept.links[0].start / chunkBytes)
+	}
+	kept.chunks = append([][]byte(nil), t.chunks[firstChunk:]...)
+	for _, chunk := range kept.chunks {
+		kept.bytes += cap(chunk)
+	}
+	for i := range kept.links {
+		l := &kept.links[i]
+		l.previous, l.start = placeAfter(l.previous, uint32(count)), l.start-uint32(firstChunk*chunkBytes)
+		l.source = uint32(kept.numberOf(t.sources[l.source]))
+	}
+	*t = kept
+	return uint32(count)
+}
+
+// placeAfter returns what a place becomes once so many steps have been dropped.
+func placeAfter(place, dropped uint32) uint32 { return place - min(place, dropped) }
 
 // dropFolded drops the steps that every page holds.
 func (s *Space) dropFolded() {
 	s.updateHeads(s.source.Folded())
-	old := s.tail
-	s.tail, s.folded = tail{}, s.source.Folded()
-	var step lens.Step
+	s.folded = s.source.Folded()
+	dropped := s.tail.dropThrough(s.folded)
 	for i := range s.records {
-		r := &s.records[i]
-		last := r.lastStep
-		r.lastStep = 0
-		for _, place := range old.after(s.folded, last) {
-			revision, note := old.read(place, &step)
-			r.lastStep = s.tail.add(r.lastStep, &step, s.layout.fieldOf(&step, note), revision, "", note)
-		}
+		s.records[i].lastStep = placeAfter(s.records[i].lastStep, dropped)
 	}
 	s.decoded = decodedRecords{} // they may lack some of those
 }

@@ -22,6 +22,7 @@ import {
 import { nameOfAddress, QUEUE, READERS, WRITERS, type StoredConflict } from "../store/layout.js";
 import { placeOf } from "../store/places.js";
 import { mayRead } from "../store/readers.js";
+import { wrote } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { describeConflict } from "../view/describe.js";
 import type { SpaceView } from "../view/space-view.js";
@@ -93,15 +94,17 @@ export class Conflicts {
 
   /** Takes in writes that have reached the rows, and reports whether the list may have changed. */
   update(writes: readonly RowWrite[], user: string): boolean {
-    const wrote = (...buckets: string[]) => writes.some(([bucket]) => buckets.includes(bucket));
-    const all = user !== this.user || wrote(CATALOG, BUNDLES, READERS);
+    const all = user !== this.user || wrote(writes, CATALOG, BUNDLES, READERS);
     if (all) [this.described, this.user] = [new Map(), user];
     const isOutdated = this.dropOutdated();
-    const settles = ([bucket, key]: RowWrite) =>
+    const settles = ({ 0: bucket, 1: key }: RowWrite) =>
       bucket === QUEUE &&
       (this.hasSettlements || !!this.store.rows.get(QUEUE, key)?.ops[0]?.settle);
     const changed =
-      all || isOutdated || wrote(CONFLICTS, HIDDEN_CONFLICTS, ARRIVALS) || writes.some(settles);
+      all ||
+      isOutdated ||
+      wrote(writes, CONFLICTS, HIDDEN_CONFLICTS, ARRIVALS) ||
+      writes.some(settles);
     this.stale ||= changed;
     return changed;
   }

@@ -26,6 +26,7 @@ import {
   setEditAside,
 } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
+import { wrote } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { describe, translate } from "../view/describe.js";
 import type { Views } from "../view/views.js";
@@ -136,21 +137,19 @@ export class Ledger {
 
   /** Takes in writes that have reached the rows, and who the user now is. */
   update(writes: readonly RowWrite[], user: string): void {
-    const buckets = new Set(writes.map(([bucket]) => bucket));
-    const all =
-      user !== this.user || [CATALOG, BUNDLES, READERS, FORMER].some((each) => buckets.has(each));
+    const all = user !== this.user || wrote(writes, CATALOG, BUNDLES, READERS, FORMER);
     this.user = user;
     if (this.conflicts.update(writes, user)) this.revision++;
     for (const listing of [this.pending, this.rejected, this.setAside]) {
-      if (!all && !buckets.has(listing.bucket)) continue;
+      if (!all && !wrote(writes, listing.bucket)) continue;
       if (all) listing.expire();
-      for (const [bucket, key] of writes) if (bucket === listing.bucket) listing.expire(key);
+      for (const write of writes) if (write[0] === listing.bucket) listing.expire(write[1]);
       this.revision++;
     }
     const { forgotten } = device(this.store.rows);
     const certain = forgotten === this.forgotten;
     this.forgotten = forgotten;
-    for (const [bucket, key] of writes) {
+    for (const { 0: bucket, 1: key } of this.awaited.size > 0 ? writes : []) {
       if (bucket === QUEUE || bucket === REJECTED) this.settle(key, certain);
     }
   }

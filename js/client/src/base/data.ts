@@ -8,7 +8,7 @@ export function isPlain(value: unknown): value is Plain {
 
 /** Compares JSON values and bytes by content. */
 export function equal(a: unknown, b: unknown): boolean {
-  if (a === b) return true;
+  if (a === b || !a || !b) return a === b;
   if (Array.isArray(a) || ArrayBuffer.isView(a)) {
     const x = a as unknown[];
     const y = b as unknown[];

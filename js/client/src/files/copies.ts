@@ -147,12 +147,11 @@ export class Copies {
   write(id: string, at: number, part: Uint8Array | undefined): Promise<void> {
     const [{ store }, key] = [this, `${id} ${at}`];
     const put = () => guard(() => this.parts.put(key, part));
+    const putBesideReserve = () =>
+      store.noteFailure(guard(() => store.besideReserve(() => store.files!.put(key, part))));
     const isBeingAdded = store.rows.get(FILES, id)?.have === -1;
     return part
-      ? (isBeingAdded ? withAllRoom : withRoom)(
-          store,
-          store.files ? () => store.putPart(key, part) : put,
-        )
+      ? (isBeingAdded ? withAllRoom : withRoom)(store, store.files ? putBesideReserve : put)
       : put();
   }
 

@@ -82,7 +82,7 @@ export function* findEdited(
     !key || key > lastIndexed(index) || view.rows.get(QUEUE, key)?.unnamed;
   for (const id of all) {
     yield;
-    if (replica.hasPins || view.lenses !== lenses) return undefined;
+    if (replica.pins.size > 0 || view.lenses !== lenses) return undefined;
     view.refresh();
     const row = result.rowOf(id);
     const isWithin = row && (!horizon || plan.compare(row, horizon) <= 0);

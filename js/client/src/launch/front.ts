@@ -16,6 +16,7 @@ import { isLarge, scan } from "../view/scan.js";
 import type { FirstMatches, Matching, SpaceView } from "../view/space-view.js";
 import { digestOf } from "./digest.js";
 import { doubtfulFor, type Edited } from "./edited.js";
+import { isReplaced } from "./marks.js";
 
 /** A query that reaches further has no front. */
 const MAX_END = 1024;
@@ -136,10 +137,11 @@ export class Front {
 
   /** Returns the entries whose records have not been replaced. */
   private current(stored: Table): Entry[] {
-    const copy = this.view.rows.copy(this.view.name);
+    const byKey = new Map<string, Chunk>();
+    for (const chunk of this.view.rows.copy(this.view.name).chunks) byKey.set(chunk.key, chunk);
     return this.entries.filter(([, key, at]) => {
-      const chunk = copy.chunk(key);
-      return chunk && stored.chunks.has(chunk) && !chunk.isReplaced(at);
+      const chunk = byKey.get(key);
+      return chunk && stored.chunks.has(chunk) && !isReplaced(chunk, at);
     });
   }
 }

@@ -1,15 +1,16 @@
 // A launch's first load, which leaves on the disk whatever its notes can stand for.
 
+import { entry } from "../base/data.js";
 import { closedError, messageOf, ShapeshiftError } from "../base/errors.js";
-import type { OpenStorage, Row } from "../storage/storage.js";
-import { DEVICE, OUTLINES, QUEUE_INDEX } from "../store/layout.js";
+import { ON_DISK, type OpenStorage, type Row } from "../storage/storage.js";
+import { DEVICE, QUEUE_INDEX } from "../store/layout.js";
 import { isDamaged } from "../store/repair.js";
 import type { FirstLoad, Store } from "../store/store.js";
-import { Outline } from "./outline.js";
+import { outlinesIn } from "./outline.js";
 import { entriesIn, UnreadQueue, type Range } from "./unread.js";
 
 export async function load(store: Store, storage: OpenStorage): Promise<FirstLoad> {
-  store.rows.outline = (space) => Outline.of(store.rows.get(OUTLINES, space));
+  store.rows.outlines = outlinesIn(store.rows);
   const loadAll = () => storage.load(!!storage.read);
   if (!storage.launch) return loadAll();
   const loaded = await storage.launch();
@@ -18,10 +19,13 @@ export async function load(store: Store, storage: OpenStorage): Promise<FirstLoa
   const entries = index && entriesIn(index[2]);
   const needsRepair = rows.some(isDamaged) || !rows.some(([bucket]) => bucket === DEVICE);
   if (needsRepair || (queueIndex && !entries)) return loadAll();
-  for (const [bucket, keys] of listed) store.rows.list(bucket, keys);
+  for (const [bucket, keys] of listed) {
+    const onDisk = entry(store.rows.buckets, bucket, () => new Map());
+    for (let i = 0; i < keys.length; i++) onDisk.set(keys[i], ON_DISK);
+  }
   if (!entries) return loaded;
   const read = (range: Range) => readEdits(store, storage, queueIndex!, range);
-  return { ...loaded, unread: new UnreadQueue(queueIndex!, entries, read) };
+  return { ...loaded, unread: new UnreadQueue(store.rows, queueIndex!, entries, read) };
 }
 
 /**

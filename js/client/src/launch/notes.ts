@@ -127,9 +127,10 @@ export class LaunchNotes {
 
   /** Returns the key of the index that the queue has, or is about to have. */
   private *indexQueue(notes: Note[]): Generator<void, string | undefined> {
-    const { rows, leavesEdits } = this.store;
+    const { rows, storage } = this.store;
     const [present] = rows.all(QUEUE_INDEX).keys();
-    if (!leavesEdits || rows.loaded(QUEUE).size < MIN_NEWS) return present;
+    // Only some storages can leave the edits on the disk.
+    if (!storage.launch || rows.loaded(QUEUE).size < MIN_NEWS) return present;
     const edits = [...rows.all(QUEUE)];
     const [[first], [last]] = [edits[0], edits.at(-1)!];
     const isRecent = +last - +lastIndexed(present ?? "") < MIN_NEWS;

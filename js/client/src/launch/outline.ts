@@ -6,10 +6,19 @@
 
 import { entry } from "../base/data.js";
 import type { Slot } from "../lens/index.js";
-import { Chunk, encodeChunk, jsonMember, type FetchHead, type ReadWhole } from "../store/chunk.js";
-import type { Adopter, Outline as Described } from "../store/buckets.js";
-import type { Copy } from "../store/table.js";
+import {
+  Chunk,
+  CHUNK_RECORDS,
+  encodeChunk,
+  jsonMember,
+  type FetchHead,
+  type ReadWhole,
+} from "../store/chunk.js";
+import type { Readable } from "../store/buckets.js";
+import { chunks as headsOf, OUTLINES } from "../store/layout.js";
+import type { Copy, Outline as Described, Outlines, Table } from "../store/table.js";
 import { Writer } from "../wire/codec.js";
+import { isReplaced, packedMarks } from "./marks.js";
 
 /**
  * What is known of one chunk. `current` counts its records that no later chunk has replaced. A chunk of the sorted ones has its
@@ -44,6 +53,45 @@ export function encodeOutline(copy: Copy): Uint8Array {
   return encodeChunk(0, [jsonMember("lines", lines), ["details", details.finish()]]);
 }
 
+export function outlinesIn(committed: Readable): Outlines {
+  const of = (space: string) => Outline.of(committed.get(OUTLINES, space));
+  return {
+    of,
+    unread(rows, space, key, readWhole, onDamage) {
+      const fetch = () => readHead(rows, space, key, readWhole, onDamage);
+      return of(space)?.unread(key, readWhole, fetch) ?? fetch();
+    },
+  };
+}
+
+/** Another process may have deleted the head. But the whole chunk says all that a head does, and stays readable for longer. */
+const readHead: Outlines["unread"] = (rows, space, key, readWhole, onDamage) => {
+  const bucket = headsOf(space);
+  if (!rows.get(bucket, key)) return undefined;
+  try {
+    const bytes = rows.read(bucket, key);
+    const head = bytes && Chunk.read(key, bytes, readWhole);
+    if (head) return head;
+    onDamage();
+  } catch {
+    // If the whole chunk is gone too, that throws again.
+  }
+  const whole = readWhole();
+  return whole && Chunk.read(key, whole);
+};
+
+/** Does what `Table.append` would for a chunk that has its marks, without reading it. It needs its highest id if it is sorted, and otherwise its hashes. */
+function adopt(table: Table, chunk: Chunk, current: number, found: string | Int32Array): void {
+  const { places } = table;
+  table.lastKey = chunk.key;
+  table.chunks.set(chunk, current);
+  if (typeof found === "string") return void table.sorted.push({ chunk, highest: found });
+  const first = (table.placed.push(chunk) - 1) * CHUNK_RECORDS;
+  places.reserve(chunk.count);
+  for (let row = 0; row < chunk.count; row++)
+    if (!isReplaced(chunk, row)) places.add(found[row], first + row);
+}
+
 const outlines = new WeakMap<Uint8Array, Outline>();
 
 export class Outline implements Described {
@@ -67,20 +115,21 @@ export class Outline implements Described {
     return this.lines.has(key);
   }
 
+  /** Returns a chunk whose head is fetched only when it is wanted, if it knows that one. */
   unread(key: string, readWhole: ReadWhole, fetch: FetchHead): Chunk | undefined {
     const line = this.lines.get(key);
     return line && new Chunk(key, line[1], line[2], readWhole, undefined, fetch);
   }
 
-  recall(table: Adopter, chunks: Iterable<Chunk>): void {
+  recall(table: Table, chunks: Iterable<Chunk>): void {
     const { details } = this;
     for (const chunk of chunks) {
       const line = this.lines.get(chunk.key);
       if (!line) return;
       const { 2: count, 3: current, 4: highest, 5: at } = line;
       const size = current < count ? bytesForBits(count) : 0;
-      chunk.resetMarks(size > 0 ? details.subarray(at, at + size) : undefined);
-      table.adopt(chunk, current, highest || new Int32Array(details.buffer, at + size, count));
+      chunk.resetMarks(size > 0 ? packedMarks(details.subarray(at, at + size), count) : undefined);
+      adopt(table, chunk, current, highest || new Int32Array(details.buffer, at + size, count));
     }
   }
 }

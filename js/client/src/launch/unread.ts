@@ -6,10 +6,12 @@
 
 import { search } from "../base/data.js";
 import { hashText } from "../base/hash.js";
+import type { Layer, Pending, PendingOp, UnreadEdits } from "../replica/pending.js";
 import type { Row } from "../storage/storage.js";
 import { Chunk, encodeChunk } from "../store/chunk.js";
-import { numbered, type QueuedEdit } from "../store/layout.js";
-import { MAX_SPAN, type Unread } from "../store/unread.js";
+import { numbered, QUEUE, type QueuedEdit } from "../store/layout.js";
+import type { Rows } from "../store/rows.js";
+import { MAX_SPAN } from "../store/unread.js";
 
 /** So many edits take a millisecond or two to read. */
 const EDITS_PER_READ = 128;
@@ -35,7 +37,15 @@ export const lastIndexed = (index: string) => index.split(" ")[0];
 
 export type Range = [after: string, last: string, limit: number];
 
-export class UnreadQueue implements Unread {
+/** Sorts the ops of a record, to which one may have been added out of turn. */
+function putInTurn(parts: Set<PendingOp>): void {
+  const sorted = [...parts].sort((a, b) => a.layer.position - b.layer.position);
+  if ([...parts].every((part, i) => part === sorted[i])) return;
+  parts.clear();
+  for (const part of sorted) parts.add(part);
+}
+
+export class UnreadQueue implements UnreadEdits {
   readonly last: string;
 
   /** The edits up to `cursor`, in order. */
@@ -45,6 +55,7 @@ export class UnreadQueue implements Unread {
   private readonly ahead = new Map<string, QueuedEdit | undefined>();
 
   constructor(
+    private readonly rows: Rows,
     index: string,
     private readonly entries: Float64Array,
     /** Returns the sound edits of a range, and the last key that it has looked at. */
@@ -57,6 +68,49 @@ export class UnreadQueue implements Unread {
     return this.about(OWNERLESS).length > 0;
   }
 
+  layOnDemand(
+    pending: Pending,
+    queued: Map<string, Layer>,
+    belongs: (edit: QueuedEdit) => boolean,
+  ): void {
+    const { rows } = this;
+    // Their positions are kept free, below those of all later layers.
+    const offset = (pending.nextPosition += MAX_SPAN) - 1 - +this.last;
+    const unsorted = new Set<Set<PendingOp>>();
+    const lay = (key: string) => {
+      const edit = !queued.has(key) && this.get(key);
+      if (!edit || !belongs(edit)) return undefined;
+      const layer = pending.begin(edit, offset + +key);
+      for (const op of edit.ops) pending.add(layer, op);
+      for (const { address } of layer.parts) {
+        const parts = pending.tables.get(address.table)!.get(address.id)!;
+        if (parts.size > 1) unsorted.add(parts);
+      }
+      queued.set((layer.key = key), layer);
+      return layer;
+    };
+    const keysOf = (topic?: string) => (topic ? this.about(topic) : this.keys());
+    const missing = function* (topic?: string) {
+      for (const key of keysOf(topic)) {
+        if (!pending.missing) return;
+        yield lay(key);
+      }
+      unsorted.forEach(putInTurn);
+      unsorted.clear();
+      if (topic || !pending.missing) return;
+      pending.missing = undefined;
+      rows.all(QUEUE);
+    };
+    pending.missing = missing;
+    rows.deferred.add(
+      (function* () {
+        yield* missing();
+        yield* rows.indexQueue();
+      })(),
+    );
+  }
+
+  /** Returns the keys of the edits that concern a topic, and perhaps of others. */
   about(topic: string): string[] {
     const [entries, least, keys] = [this.entries, entryFor(topic, 0), [] as string[]];
     for (let i = search(entries, (each) => each >= least); entries[i] < least + MAX_SPAN; i++)
@@ -71,7 +125,15 @@ export class UnreadQueue implements Unread {
     return this.ahead.get(key);
   }
 
-  known(): [string, QueuedEdit][] {
+  stop(): void {
+    const { rows } = this;
+    rows.buckets.set(QUEUE, new Map([...this.known(), ...rows.loaded(QUEUE)]));
+    if (this.last > rows.lastQueued) rows.lastQueued = this.last;
+    rows.unread = undefined;
+  }
+
+  /** Returns the edits that have been read, in order. */
+  private known(): [string, QueuedEdit][] {
     const ahead = [...this.ahead].filter(([key, edit]) => edit && key > this.cursor);
     return [...this.front, ...(ahead.sort(([a], [b]) => +a - +b) as [string, QueuedEdit][])];
   }

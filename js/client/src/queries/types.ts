@@ -1,4 +1,4 @@
-// The types of sums and joins. docs/sdk.md explains them.
+// The types of sums and joins. docs/reference/sdk.md explains them.
 
 import type { At, Frozen, Path, Query } from "../view/types.js";
 

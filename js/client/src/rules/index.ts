@@ -2,6 +2,7 @@
 // the core depends on this, and an app that does not ask does not carry it.
 
 import { Database } from "../api/database.js";
+import { ShapeshiftError } from "../base/errors.js";
 import type { Value } from "../lens/index.js";
 import type { Lenses } from "../replica/lenses.js";
 import { claimsOf } from "../sync/credentials.js";
@@ -29,7 +30,15 @@ export function checkRules<C extends SchemaTypes<C>>(
   space: string,
   build: (collections: SpaceWriter<C>) => void,
 ): Objection | undefined {
-  const [view, layer] = Database.rehearse(db, space, build);
+  let view, layer;
+  try {
+    [view, layer] = Database.rehearse(db, space, build);
+  } catch (error) {
+    // An app asks while it renders, and a live query may list a record for a moment after it has gone.
+    const code = error instanceof ShapeshiftError && error.code;
+    if (code !== "record_missing" && code !== "record_deleted") throw error;
+    return { code, rule: "", reason: (error as Error).message };
+  }
   view.refresh(); // which forgets the records as the edit left them
   const { lenses } = view;
   if (!books.has(lenses)) books.set(lenses, new Book(lenses.catalog, lenses.reader));

@@ -11,9 +11,9 @@ import type { Book, CompiledRule } from "./book.js";
 
 /** Why the rules would not allow an edit. */
 export interface Objection {
-  /** With "rule_undecided", the server would hold the edit until the rule is mended. */
-  readonly code: "rule_refused" | "rule_undecided";
-  /** The rule's name. */
+  /** With "rule_undecided", the server would hold the edit until the rule is mended. The last two say that a record has gone. */
+  readonly code: "rule_refused" | "rule_undecided" | "record_missing" | "record_deleted";
+  /** The rule's name, or "" if a record has gone. */
   readonly rule: string;
   readonly reason: string;
   /** What the rule's author wrote for the user, if anything. */

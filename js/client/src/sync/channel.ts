@@ -44,7 +44,8 @@ export class Channel {
   /** Returns the first message. It has only what the server must know before it sends anything. */
   open(now: number, report: DeviceFrame[] = []): Uint8Array {
     const { hello, brevity, inbox } = this;
-    const frames = [...brevity.greeting(hello), ...inbox.reconnect(brevity.brief), ...report];
+    // The server reads nothing past a Kept if it refuses the device.
+    const frames = [...brevity.greeting(hello), ...report, ...inbox.reconnect(brevity.brief)];
     return this.seal(new Writer().raw(encodeFrames(frames)), now);
   }
 
@@ -114,6 +115,7 @@ export class Channel {
         return [];
       case "welcome":
         this.welcome = frame;
+        pushes.welcomed(frame.can);
     }
     return frame;
   }

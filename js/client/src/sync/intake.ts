@@ -113,7 +113,10 @@ export class Intake {
     admitReader(tx, space, this.by.user);
     for (const change of changes)
       if (change.author === device(tx).author) this.takeAsVerdicts(change);
-    if (changes.some(({ author }) => !author)) findReapplied(tx, space); // records may have moved in
+    if (changes.every(({ author }) => author)) return;
+    // Records have come whole, as they do when they move in or are in a scope.
+    findReapplied(tx, space);
+    askAboutHeld(tx, this.by.user, true);
   }
 
   /** The server has nothing more to send, so the copy that it knows of is one that the user may see. */
@@ -241,7 +244,7 @@ export class Intake {
       if (opened.length > 0) openConflicts(tx, space, step.record, record.home, opened);
     }
     for (const [table, records] of touched) {
-      for (const [id, record] of records) {
+      for (const { 0: id, 1: record } of records) {
         prune(this.translator().nodes, record.cells);
         target.put(table, id, record.born ? encodeRecord(record) : undefined);
         if (record.born) target.arrive({ table, id }, record);

@@ -7,8 +7,9 @@ import type { Rows } from "../store/rows.js";
 import type { Writer } from "../wire/codec.js";
 import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
 import { encodeFrames, encodePush, nameOf } from "../wire/encode.js";
-import { DECIDED, INCOMPLETE, MAX_KEPT, MAX_PUSH_RUNS, MAX_PUSHES } from "../wire/frames.js";
-import { MAX_RUN_BYTES, type DeviceFrame, type Outcome, type Run } from "../wire/frames.js";
+import { CAN_WEAVE, DECIDED, INCOMPLETE, MAX_KEPT, MAX_PUSH_RUNS } from "../wire/frames.js";
+import { MAX_PUSHES, MAX_RUN_BYTES, type DeviceFrame } from "../wire/frames.js";
+import type { Outcome, Run } from "../wire/frames.js";
 import type { Inbox } from "./inbox.js";
 import type { Transfer } from "./progress.js";
 import type { SentRun } from "./verdicts.js";
@@ -27,14 +28,22 @@ const FIRST_PUSH_EDITS = 512;
 /** How often the size of a push is halved at most, which leaves a single part. */
 const MAX_LOSSES = 8;
 /** Where a run ends. It leaves room for a directory of columns. */
-const RUN_BYTES = MAX_RUN_BYTES - 1024;
+export const RUN_BYTES = MAX_RUN_BYTES - 1024;
 /** Bytes that repeat the last edit count this many times less towards that and the size of a push, since they compress to almost nothing. */
 const REPEAT_DISCOUNT = 4;
 const MIN_REPEAT_BYTES = 512;
 
+/** The main entry puts the code for weaves here. */
+export const weaver: {
+  weave?(runs: Run[]): Pick<Flight, "frame" | "digests" | "woven"> | undefined;
+} = {};
+
 /** One push. */
 interface Flight {
+  /** One for each outcome. */
   runs: SentRun[];
+  /** The fewer and longer runs that are in the frame, if it has a weave. */
+  woven?: Run[];
   edits: number;
   /** How many edits of the queue did not fit. */
   left: number;
@@ -77,6 +86,8 @@ export class Pushes {
   private editsFirst = false;
   /** What has been decided of the present backlog. */
   private decided = { edits: 0, bytes: 0 };
+  /** The last Welcome was from a node that does not read weaves. */
+  private avoidsWeaves?: boolean;
 
   /** The next push must be announced as the front of the queue. */
   private rewind = false;
@@ -84,6 +95,8 @@ export class Pushes {
   private current?: Flight;
   private dropped: DeviceFrame[] = [];
   private pongs = 0;
+  /** This connection's Welcome has come, from a node that reads weaves. */
+  private readsWeaves = false;
 
   constructor(
     private readonly rows: Rows,
@@ -124,9 +137,14 @@ export class Pushes {
     this.rewind = false;
     this.dropped = [];
     this.pongs = 0;
-    this.paused = this.resting = false;
+    this.paused = this.resting = this.readsWeaves = false;
     this.restart();
     if (this.flights.length === 0) this.passedOver = "";
+  }
+
+  welcomed(can = 0): void {
+    this.avoidsWeaves = !(can & CAN_WEAVE);
+    this.readsWeaves = !this.avoidsWeaves;
   }
 
   /** Forgets pushes of which nothing has been sent. */
@@ -148,11 +166,14 @@ export class Pushes {
   /** Adds a push to a message, or as much of one as fits. Returns false if none may go now. */
   write(message: Writer, window: Window, inbox: Inbox): boolean {
     if (this.paused) return false;
+    // A node that ignores a weave would decide the next push too early (P5).
+    if (!this.readsWeaves && this.flights.find((f) => f.sent === f.frame.length && f.woven))
+      return false;
     const flight = this.flights.find((f) => f.sent !== f.frame.length) ?? this.build(window);
     if (!flight) return false;
-    const { frame, runs, digests, holder } = flight;
+    const { frame, runs, digests, holder, woven = runs } = flight;
     if (flight.sent === undefined)
-      runs.slice(0, MAX_KEPT).forEach((run, i) => inbox.keep(run, digests[i]));
+      woven.slice(0, MAX_KEPT).forEach((run, i) => inbox.keep(run, digests[i]));
     if (this.rewind) message.raw(encodeFrames([{ kind: "rewind" }]));
     this.rewind = false;
     if (!flight.name && frame.length <= window.cut) {
@@ -271,7 +292,7 @@ export class Pushes {
       runs,
       edits,
       left,
-      ...encodePush(runs),
+      ...((!this.avoidsWeaves && weaver.weave?.(runs)) || encodePush(runs)),
       acked: 0,
       checkpoints: [],
     });
@@ -300,7 +321,7 @@ function cut(
   let bytes = 0;
   let runBytes = 0;
   let previous: QueuedEdit | undefined;
-  for (const [key, edit] of queue) {
+  for (const { 0: key, 1: edit } of queue) {
     if (key <= after) {
       passed++;
       continue;
@@ -318,7 +339,8 @@ function cut(
     if (!joins) runs.push({ space, writer, seq, version, fingerprint, edits: [], keys: [] });
     runs.at(-1)!.edits.push(body);
     runs.at(-1)!.keys.push(key);
-    [edits, runBytes] = [edits + 1, joins ? runBytes + weight : size];
+    edits++;
+    runBytes = joins ? runBytes + weight : size;
   }
   return { runs, edits, passed, isLast: true };
 }
@@ -338,7 +360,7 @@ function repeatedBytes(
   return (size * (start + end)) / (Math.max(value.length, earlier.length) + 1);
 }
 
-function continues(run: Run | undefined, edit: QueuedEdit): boolean {
+export function continues(run: Run | undefined, edit: Omit<Run, "edits">): boolean {
   return (
     run?.space === edit.space &&
     run.writer === edit.writer &&

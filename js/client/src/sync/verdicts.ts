@@ -59,7 +59,7 @@ export function applyOutcome(
   run: SentRun,
   outcome: Outcome,
 ): [string, DecidedEdit][] {
-  return verdictsOn(run, outcome).flatMap(([key, verdict]) => {
+  return verdictsOn(run, outcome).flatMap(({ 0: key, 1: verdict }) => {
     const edit = tx.get(QUEUE, key);
     // The feed, or another process, may have dealt with it since it was sent.
     if (!edit || edit.applied || edit.writer !== run.writer) return [];

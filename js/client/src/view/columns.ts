@@ -264,12 +264,12 @@ export class Columns {
     const [shape, slots] = narrowed(lenses, this.shape, paths);
     const readers = paths.map((path) => (path === SHOWN ? () => 1 : keyReader(this.shape, path)));
     const columns = paths.map(() => Array<unknown>(chunk.count).fill(0));
-    for (const [row, record] of paths.length > 0 ? this.records(chunk).entries() : []) {
-      if (!record) continue;
+    (paths.length > 0 ? this.records(chunk) : []).forEach((record, row) => {
+      if (!record) return;
       const stored = lenses.decode(record[1], slots);
       const view = lenses.reader.document(shape, record[0], stored, NO_RECORDS);
       if (view) for (let i = 0; i < paths.length; i++) columns[i][row] = readers[i](view.fields);
-    }
+    });
     return columns;
   }
 

@@ -3,7 +3,7 @@
 // queries that have no limit. Once the app is running, it also looks for damage, and replaces the
 // indexes that other versions have built.
 
-import { Pace } from "../base/pace.js";
+import { nextTask, Pace } from "../base/pace.js";
 import { CHUNK_BYTES, SMALL_CHUNK_BYTES, type Chunk } from "../store/chunk.js";
 import {
   bodies,
@@ -71,8 +71,11 @@ export class Indexer {
     await this.working;
     if (isLittle) this.later = setTimeout(() => this.update());
     await this.readEdited();
-    if (this.store.rows.unread) void this.store.rows.deferred.idle?.then(() => this.readEdited());
-    this.inspectLater();
+    // A return begins once the queue has been read, and an inspection would only hold it up.
+    const { unread, deferred } = this.store.rows;
+    void Promise.resolve(unread && deferred.idle?.then(() => this.readEdited())).then(() =>
+      this.inspectLater(),
+    );
   }
 
   /** Makes the documents that the app's usual queries cannot find in the index. */
@@ -105,7 +108,8 @@ export class Indexer {
   }
 
   private async work(): Promise<void> {
-    await undefined; // the commit that brought the chunks goes on first
+    await nextTask(); // the commit that brought the chunks has had this one
+    if (this.stopped) return;
     await this.index();
     // If records arrive so fast that this has to start again, the query is left to do it on the spot.
     for (const query of this.slowQueries()) {

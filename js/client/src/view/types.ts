@@ -1,4 +1,4 @@
-// The types of what an app reads. docs/sdk.md explains them.
+// The types of what an app reads. docs/reference/sdk.md explains them.
 
 import type { Fields, Untranslated, Write } from "../lens/index.js";
 

@@ -6,7 +6,7 @@ import type { Lenses } from "../replica/lenses.js";
 import type { PendingOp } from "../replica/pending.js";
 import { Replica, type Watcher } from "../replica/replica.js";
 import type { RowWrite } from "../storage/storage.js";
-import type { Rows } from "../store/rows.js";
+import { isErasing, type Rows } from "../store/rows.js";
 import { SpaceView, type Shortcuts } from "./space-view.js";
 
 export class Views implements Watcher {
@@ -38,8 +38,7 @@ export class Views implements Watcher {
 
   /** Takes in writes that have reached the rows, and who the user now is. */
   update(writes: readonly RowWrite[], user: string): void {
-    const forgets =
-      user !== this.user ? "all" : writes.some(([, key]) => key === "erasures") && "erased";
+    const forgets = user !== this.user ? "all" : isErasing(writes) && "erased";
     this.user = user;
     this.replica.update(writes, user);
     if (forgets) for (const view of this.spaces.values()) view.forget(forgets);

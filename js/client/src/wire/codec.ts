@@ -25,25 +25,34 @@ const OBJECT = 8;
 const MAX_DEPTH = 32;
 /** Up to this many bytes, a loop decodes ASCII faster than a call to TextDecoder. */
 const SHORT_TEXT_BYTES = 64;
+/** Up to this many, a loop copies bytes faster than a view of them can be made. */
+const SHORT_COPY_BYTES = 96;
 /** Beyond this many characters, a call to TextEncoder is faster than a loop. */
 const LONG_TEXT = 1024;
 /** Room for a short text of each length, so that it becomes a string in one step. */
 const shortTexts = Array.from({ length: SHORT_TEXT_BYTES + 1 }, (_, n) => Array<number>(n).fill(0));
 
+/** Most details are empty, and to make a view takes as long as to read ten numbers. */
+const NO_BYTES = new Uint8Array();
+
 const float = new DataView(new ArrayBuffer(8));
 const floatBytes = new Uint8Array(float.buffer);
 
 /**
- * Stands for a text, an array or an object that has not been decoded. Installing the log only copies values from
+ * Stands for a fraction, a text, an array or an object that has not been decoded. Installing the log only copies values from
  * one record's bytes to the next, and most are soon replaced, so it holds them in this form.
  */
 class Encoded {
-  constructor(readonly bytes: Uint8Array) {}
+  constructor(
+    readonly source: Uint8Array,
+    readonly start: number,
+    readonly end: number,
+  ) {}
 }
 
 /** Returns a value that a lazy reader gave, in its ordinary form. */
 export const decoded = (v: Value): Value =>
-  v instanceof Encoded ? new Reader(v.bytes).value() : v;
+  v instanceof Encoded ? new Reader(v.source, v.start).value() : v;
 
 /** Takes things off the front of some bytes, and throws ProtocolError if they are not there. */
 export class Reader {
@@ -90,7 +99,13 @@ export class Reader {
       this.at += 2; // as most slots take
       return (data[at] & 127) | (data[at + 1] << 7);
     }
-    return this.longNumber();
+    let n = 0;
+    for (let scale = 1; this.at < data.length && scale < 2 ** 56; scale *= 128) {
+      const byte = data[this.at++];
+      n += (byte & 127) * scale;
+      if (byte < 128 && n <= Number.MAX_SAFE_INTEGER) return n;
+    }
+    throw new ProtocolError("a number is cut short or too large");
   }
 
   flag(): boolean {
@@ -100,6 +115,7 @@ export class Reader {
   /** Returns a view of the data, not a copy. */
   bytes(length = this.count()): Uint8Array {
     if (length > this.data.length - this.at) throw new ProtocolError("the data is cut short");
+    if (length === 0) return NO_BYTES;
     return this.data.subarray(this.at, (this.at += length));
   }
 
@@ -147,10 +163,10 @@ export class Reader {
   }
 
   value(depth = 0): Value {
-    if (this.lazy && this.data[this.at] >= STRING) {
+    if (this.lazy && this.data[this.at] >= FLOAT) {
       const start = this.at;
       this.skipValue();
-      return new Encoded(this.since(start)) as never;
+      return new Encoded(this.data, start, this.at) as never;
     }
     if (depth > MAX_DEPTH) throw new ProtocolError("a value is nested too deep");
     const tag = this.number();
@@ -203,16 +219,6 @@ export class Reader {
     }
   }
 
-  private longNumber(): number {
-    let n = 0;
-    for (let scale = 1; this.more && scale < 2 ** 56; scale *= 128) {
-      const byte = this.data[this.at++];
-      n += (byte & 127) * scale;
-      if (byte < 128 && n <= Number.MAX_SAFE_INTEGER) return n;
-    }
-    throw new ProtocolError("a number is cut short or too large");
-  }
-
   /** Each item takes at least a byte, so a count cannot cause more work than its sender did. */
   private count(): number {
     const n = this.number();
@@ -259,7 +265,7 @@ export class Writer {
   }
 
   number(n: number): this {
-    this.reserve(8);
+    if (this.length + 8 > this.data.length) this.reserve(8);
     const { data } = this;
     let at = this.length;
     for (; n > 0x7fffffff; n = Math.floor(n / 128)) data[at++] = n | 128;
@@ -325,10 +331,10 @@ export class Writer {
   }
 
   value(v: Value): this {
+    if (v instanceof Encoded) return this.copy(v.source, v.start, v.end);
     if (v === null) return this.number(NULL);
     if (typeof v === "boolean") return this.number(v ? TRUE : FALSE);
     if (typeof v === "string") return this.number(STRING).text(v);
-    if (v instanceof Encoded) return this.raw(v.bytes);
     if (Array.isArray(v)) return this.number(ARRAY).list(v, (w, item) => w.value(item));
     if (typeof v === "object") {
       const keys = Object.keys(v);
@@ -347,6 +353,17 @@ export class Writer {
     this.reserve(bytes.length);
     this.data.set(bytes, this.length);
     this.length += bytes.length;
+    return this;
+  }
+
+  /** Writes a part of some bytes. */
+  copy(source: Uint8Array, start: number, end: number): this {
+    if (end - start > SHORT_COPY_BYTES) return this.raw(source.subarray(start, end));
+    this.reserve(end - start);
+    const { data } = this;
+    let at = this.length;
+    while (start < end) data[at++] = source[start++];
+    this.length = at;
     return this;
   }
 

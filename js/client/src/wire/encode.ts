@@ -6,7 +6,7 @@ import { TALLIES, type DeviceFrame, type Run } from "./frames.js";
 import { writeAddress } from "./names.js";
 import { checksum } from "./pages.js";
 
-const DEVICE_KINDS = {
+export const DEVICE_KINDS = {
   hello: 1,
   follow: 2,
   leave: 3,
@@ -122,7 +122,7 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
 }
 
 /** Returns the run's digest: the checksum of all but its fingerprint, and the end of writer + seq. */
-function writeRun(w: Writer, run: Run): number {
+export function writeRun(w: Writer, run: Run): number {
   const head = new Writer().text(run.space).number(run.writer).number(run.seq).number(run.version);
   const edits = writeEdits(new Writer(), run.edits).finish();
   w.raw(head.finish()).text(run.fingerprint).raw(edits);

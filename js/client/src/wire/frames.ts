@@ -31,6 +31,8 @@ export const MAX_QUESTIONS = 256;
 export const CAN_ASK_TOGETHER = 1;
 /** The device shows a copy of a scope only to the user for whom it was sent. */
 export const CAN_KEEP_SCOPES_APART = 2;
+/** A node reads the weave of a Push. */
+export const CAN_WEAVE = 4;
 
 /** Reports whether the `time` of a cursor is a mark, and so says that the copy is of one user's scope. */
 export const isMark = (time = 0) => time >= 2 ** 52;

@@ -6,6 +6,7 @@ import { randomUUID } from "node:crypto";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, expect, test, vi } from "vitest";
+import { hashText } from "../../src/base/hash.js";
 import type { Storage } from "../../src/index.js";
 import { encrypted } from "../../src/storage/encrypted.js";
 import { expoSqlite } from "../../src/storage/expo-sqlite.js";
@@ -310,3 +311,22 @@ test.fails(
     expect(counts.bodies).toBe(0);
   },
 );
+
+test("a catch-up that replaces records again and again fits in twice their room", async () => {
+  const connection = new Database(newFile());
+  const store = await Store.open(expoSqlite(async () => answeringAtOnce(connection)));
+  const [count, body] = [5_000, new Uint8Array(600).fill(7)];
+  const put = (ids: number[]) =>
+    store.transact((tx) => ids.forEach((id) => tx.records.put(SPACE, 1, `${id}`, body)));
+  const ids = [...Array(count).keys()];
+  await put(ids);
+  connection.pragma(`max_page_count = ${2 * connection.pragma("page_count", { simple: true })}`);
+
+  store.rows.setCatchingUp(true);
+  const order = Array.from({ length: 2 * count }, (_, i) => hashText(`record ${i}`) >>> 0);
+  for (let at = 0; at < order.length; at += 250)
+    await put(order.slice(at, at + 250).map((hash) => hash % count));
+  const table = store.rows.copy(SPACE).table(1);
+  expect(ids.filter((id) => table.get(`${id}`)?.length === body.length)).toHaveLength(count);
+  await store.close();
+});

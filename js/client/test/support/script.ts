@@ -129,14 +129,28 @@ export class Line implements Socket {
   }
 
   /** Welcomes the device, and sends what it lacks of a schema's versions. */
-  welcome({ epoch = 1, subject = "", expiresIn = 0, schema = fernhollow(5) } = {}): Promise<void> {
+  welcome({
+    epoch = 1,
+    subject = "",
+    expiresIn = 0,
+    schema = fernhollow(5),
+    can = 0,
+  } = {}): Promise<void> {
     const entries = schema.versions.map((version): ServerFrame => {
       const { number } = version;
       const entry = JSON.stringify({ revision: number, kind: "publish", number, version });
       return { kind: "catalog", entry };
     });
     this.epoch = epoch;
-    const welcome = { kind: "welcome", cluster: 1, epoch, subject, expiresIn, node: 1 } as const;
+    const welcome = {
+      kind: "welcome",
+      cluster: 1,
+      epoch,
+      subject,
+      expiresIn,
+      node: 1,
+      can,
+    } as const;
     return this.say(welcome, ...entries.slice(this.hello.revision));
   }
 

@@ -1,6 +1,6 @@
 import { jsonLines, now, sleep } from "./util.js";
 
-/** An HTTP caller with one token, which goes round the nodes as docs/http.md tells it to. */
+/** An HTTP caller with one token, which goes round the nodes as docs/reference/http.md tells it to. */
 export class Caller {
   #turn = 0;
   #numbers = new Map();

@@ -3,10 +3,15 @@
 
 import java.io.File
 import java.lang.management.ManagementFactory
+import kotlin.time.Duration.Companion.seconds
 import kotlin.time.TimeSource
+import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.first
 import kotlinx.serialization.json.*
 import shapeshift.*
+
+/** How long after a step its memory is read again. */
+private val REST = 3.seconds
 
 private fun TimeSource.Monotonic.ValueTimeMark.ms() = elapsedNow().inWholeMicroseconds / 1000.0
 
@@ -75,6 +80,8 @@ suspend fun main(args: Array<String>) {
     if ("listsAll" in task) space.inspections.find()
     if (step != "work") figures += mapOf("ms" to began.ms(), "cpu" to cpu() - spent)
     figures += mapOf("addedMB" to memory("VmRSS") - resident, "addedAnonMB" to memory("RssAnon") - anonymous, "peakMB" to memory("VmHWM"))
+    delay(REST)
+    figures += mapOf("addedAtRestMB" to memory("VmRSS") - resident, "addedAtPeakMB" to memory("VmHWM") - resident)
     figures["pending"] = db.status.first().pending + db.rejected.first().size + db.conflicts.first().size
     if ("digest" in task) figures["digest"] = digest(space).toLong()
     db.close()

@@ -15,9 +15,11 @@ export interface World {
   seed: string;
   isOn: IsOn;
   cluster: Cluster;
-  /** The app of each version. */
-  apps: Record<number, App>;
+  /** The app of each version, with the clients that are shipped now. */
+  readonly apps: Record<number, App>;
   openDevice(client: Client, options: DeviceOptions): Promise<Device>;
+  /** Is given in a harsh season, in which devices are also launched afresh. */
+  count?(what: string): void;
 }
 
 /** What has been published. */
@@ -40,8 +42,12 @@ const PEOPLE: [name: string, client: Client][] = [
 /** The chance that somebody syncs after a turn. One person is offline for about 16 of her turns at a time. */
 const SYNC_CHANCES = [0.5, 0.3, 0.2, 0.06, 0.3];
 
+const RELAUNCH_CHANCE = 0.08;
+
 export class Crew {
   private readonly members: Member[] = [];
+  /** How each member's device was opened, and the apps of the release that it has. */
+  private readonly installed = new Map<Member, { options: DeviceOptions; apps: World["apps"] }>();
   private readonly site: Site;
   private readonly dispatcher: Dispatcher;
   private readonly spaces: string[];
@@ -95,6 +101,7 @@ export class Crew {
       const client = name === "cy" && Number(this.name) % 2 === 1 ? "kotlin" : wanted;
       const device = await openDevice(isOn(client) ? client : CLIENTS.find(isOn)!, options);
       this.members.push(new Member(this.site, user, device, app.version));
+      this.installed.set(this.members.at(-1)!, { options, apps });
     }
     await this.syncAll();
     if (!(["sdk", "offline", "keeps", "job-moves"] as const).every(isOn)) return;
@@ -144,16 +151,33 @@ export class Crew {
     const isOnline = member.device.client === "http" || !isOn("offline");
     const mayUpgrade = isOn("upgrades") && index !== this.laggard && member.version !== current;
     if (mayUpgrade && random.chance(0.08)) {
-      await member.install(this.world.apps[current]);
+      await member.install(this.installed.get(member)!.apps[current]);
       if (isOnline) await member.sync();
     }
     if (!isOn("offline")) await member.sync();
     await member.work();
+    await this.perhapsRelaunch(member);
     if (!isOnline && !random.chance(this.syncChances[index])) return;
     await member.sync();
     await member.react();
     // An HTTP writer has no queue, so a retry goes at once.
     if (isOnline && this.history.at(-1)!.type === "retry") await member.sync();
+  }
+
+  /** A launch brings the clients that are shipped now. The laggard keeps hers, and so is not launched again once there are newer ones. */
+  private async perhapsRelaunch(member: Member): Promise<void> {
+    const { apps, count, openDevice } = this.world;
+    const { client } = member.device;
+    if (!count || client === "http" || !this.site.random.chance(RELAUNCH_CHANCE)) return;
+    const installed = this.installed.get(member)!;
+    const isUpdate = installed.apps !== apps;
+    if (isUpdate && this.members.indexOf(member) === this.laggard) return;
+    if (member.hasUnsent)
+      count(`${isUpdate ? "updates" : "relaunches"} of ${client} with pending edits`);
+    installed.apps = apps;
+    await member.relaunch(() =>
+      openDevice(client, { ...installed.options, app: apps[member.version] }),
+    );
   }
 
   /** Grants a permit for which a member waits, or else withdraws one. */

@@ -42,11 +42,13 @@ export class Member {
   /** The saves that the rules have refused, by the keys of their rejected edits. */
   private readonly refused = new Map<string, Save>();
   private readonly styles: Style[];
+  /** How many of `sent` were made before her last sync. */
+  private delivered = 0;
 
   constructor(
     private readonly site: Site,
     readonly user: string,
-    readonly device: Device,
+    public device: Device,
     public version: number,
   ) {
     const styles = STYLES_OF[device.client];
@@ -56,6 +58,17 @@ export class Member {
   /** The jobs that she could not close for want of a permit. */
   get waitingFor(): string[] {
     return [...this.refused.values()].map((save) => save.actions[0].job);
+  }
+
+  get hasUnsent(): boolean {
+    return this.sent.length > this.delivered;
+  }
+
+  async relaunch(open: () => Promise<Device>): Promise<void> {
+    const { user } = this;
+    await this.device.close();
+    [this.device, this.pages, this.form] = [await open(), undefined, undefined];
+    this.site.history.push({ type: "notice", text: `${user} launches her app again`, user });
   }
 
   async install(app: App): Promise<void> {
@@ -95,6 +108,7 @@ export class Member {
   async sync(recovering?: boolean): Promise<void> {
     const { device, site, user } = this;
     await device.sync();
+    this.delivered = this.sent.length;
     const rejected = [];
     for (const { key, ops, code, reason } of await device.rejected()) {
       if (this.refused.has(key)) continue;

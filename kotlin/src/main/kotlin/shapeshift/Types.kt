@@ -71,7 +71,7 @@ data class Upload(val space: String, val ref: FileRef, val refusal: String? = nu
 
 enum class Side { WON, LOST }
 
-/** Two edits have collided, and this device made one of them. docs/sdk.md explains the fields. */
+/** Two edits have collided, and this device made one of them. docs/reference/sdk.md explains the fields. */
 @Serializable
 data class Conflict(
     val key: String,

@@ -1,0 +1,96 @@
+package source_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+// A restore loses Ana's job, with what she and the office have added to it in turn. The office's edits return first, and must wait for hers.
+// Each addition is a power of two, so the total shows which was lost or doubled.
+func TestEditsThatWaitForALostRecordCountOnce(t *testing.T) {
+	for _, turns := range []string{"office ana", "office ana office", "office office", "office ana office ana, more", "office ana office, refused", "ana, refused when empty"} {
+		t.Run(turns, func(t *testing.T) {
+			before, after, _ := strings.Cut(turns, ", ")
+			after, beginsEmpty := strings.CutSuffix(after, " when empty")
+			migrations := "testdata/migrations"
+			if beginsEmpty {
+				migrations = withOptionalMinutes(t)
+			}
+			w := newWorld(t, func(config *node.Config) { config.Migrations = must.Get(migration.Load(migrations)) })
+			w.migrations = migrations
+			stop := w.start()
+			ana, dir := w.device(1), w.backUp()
+			crew, minutes, words := ana.Space("d1:a"), 1, []string{}
+			add := func(who string) {
+				word := fmt.Sprint(who, len(words))
+				if who == "ana" {
+					job, _ := crew.Get("jobs", "hers")
+					must.Get(crew.Update("jobs", "hers", fields{"minutes": 2*minutes + 1, "notes": fmt.Sprint(job["notes"], " ", word)}))
+					w.sync(ana)
+				} else {
+					w.sql("UPDATE wo SET minutes = minutes + %d, notes = '%s ' || notes WHERE id = 'hers'", minutes+1, word)
+				}
+				minutes, words = 2*minutes+1, append(words, word)
+			}
+			first := fields{"title": "Leak", "crew": "a", "minutes": minutes, "notes": "Ring."}
+			if beginsEmpty { // the column's default is then the office's first edit
+				first["minutes"], minutes = nil, 0
+			}
+			must.Get(crew.Create("jobs", "hers", first))
+			w.sync(ana)
+			w.settles()
+			w.sync(ana)
+			for who := range strings.FieldsSeq(before) {
+				add(who)
+				w.settles()
+				w.sync(ana)
+			}
+			w.passes()
+			stop()
+
+			w.restore(dir)
+			stop = w.follow(w.source())
+			w.hears(`"hers": jobs "hers" does not exist`) // a part has been tried alone
+			switch after {
+			case "more":
+				add("office")
+				w.passes()
+			case "refused": // so the row's net change takes over
+				stop()
+				w.sync(ana)
+				w.demands(`id != "hers"`)
+				w.follow(w.source())
+				w.selects("hers", "SELECT id FROM shapeshift_source.problems WHERE kind = 'to_cluster' AND reason <> '' AND detail = ''")
+				w.demands("true")
+			}
+			w.sync(ana)
+			w.selects("", "SELECT id FROM shapeshift_source.problems WHERE id = 'hers' AND kind = 'to_cluster'")
+			w.passes()
+			w.settles()
+			w.selects(fmt.Sprint(minutes), "SELECT minutes FROM wo WHERE id = 'hers'")
+			notes := w.sql("SELECT notes FROM wo WHERE id = 'hers'")
+			for _, word := range words {
+				if strings.Count(notes, word) != 1 {
+					t.Errorf("the notes are %q, and should have %q once", notes, word)
+				}
+			}
+		})
+	}
+}
+
+// withOptionalMinutes returns a copy of the migrations in which a job's minutes have no default.
+func withOptionalMinutes(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	must.Do(t, os.CopyFS(dir, os.DirFS("testdata/migrations")))
+	first := filepath.Join(dir, "1.yaml")
+	must.Do(t, os.WriteFile(first, bytes.Replace(must.Get(os.ReadFile(first)), []byte("default: 0, "), nil, 1), 0o600))
+	return dir
+}
