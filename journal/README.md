@@ -363,3 +363,6 @@ Each entry describes the system as it was when the entry was written, figures in
 | a quiet machine, a busy one | A machine that ran only the measurement, and one that was shared with other heavy work |
 | violation | A broken promise, as a checker reports it |
 | fold | In entries about the server, writing the log into records. In entries about lenses, replaying a record's cells to read it |
+
+## Decisions since release 0.4
+

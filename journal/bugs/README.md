@@ -1562,3 +1562,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A job that moved between the ends of two downloads showed in neither space](job-moves-between-two-downloads.md)
 - [Three bugs that the resolver's laws found on new seeds](laws-on-new-seeds.md)
 - [A founder that had yet to catch up let the other founders begin a second history](founder-below-its-floor-lets-the-others-start.md)
+
+## Bugs of release 0.4
+
