@@ -16,9 +16,10 @@ export const BIN = process.env.SHAPESHIFT_BIN ?? path.resolve("bin/shapeshift");
 
 const running = new Set(),
   scratches = [];
-process.on("exit", () => {
+process.on("exit", (code) => {
   for (const child of running) child.kill("SIGKILL");
-  if (!process.argv.includes("--keep"))
+  if (code) console.log(`keeping ${scratches.filter(fs.existsSync)}`);
+  else if (!process.argv.includes("--keep"))
     for (const dir of scratches)
       fs.rmSync(dir, { recursive: true, force: true, maxRetries: 9 });
 });
