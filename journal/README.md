@@ -366,3 +366,4 @@ Each entry describes the system as it was when the entry was written, figures in
 
 ## Decisions since release 0.4
 
+- [What had changed under the numbers of release 0.4](what-came-after-release-04.md)

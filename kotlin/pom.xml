@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.github.shapeshift-sync</groupId>
   <artifactId>shapeshift</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <name>Shapeshift for Kotlin</name>
   <description>The offline-first client of Shapeshift, for the JVM.</description>
 

@@ -90,7 +90,7 @@ spec:
             matchLabels: { app: shapeshift }
       containers:
         - name: shapeshift
-          image: shapeshift:0.4.0
+          image: shapeshift:0.5.0
           args:
             - serve
             - --data=/data/node

@@ -1565,3 +1565,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 
 ## Bugs of release 0.4
 
+- [Beside a node of release 0.4, the end of a queued move was misread](end-of-a-move-is-misread-beside-release-04.md)

@@ -9,7 +9,7 @@ plugins {
 }
 
 group = "io.github.shapeshift-sync"
-version = "0.4.0"
+version = "0.5.0"
 
 val oldestAndroid = 26
 val nativeLibraries = layout.buildDirectory.dir("native").get().asFile

@@ -24,7 +24,7 @@ import (
 const otherCrew, photoBytes = "south:crew", "a photo"
 
 // releases have a fixture each, in testdata.
-var releases = []string{"0.2", "0.3", "0.4"}
+var releases = []string{"0.2", "0.3", "0.4", "0.5"}
 
 // A fixture is what a release stored and sent, and what it showed. Its folder has a node's data and files, a backup of those,
 // and the store of a device on each library, with edits that the node has not had.

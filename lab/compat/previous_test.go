@@ -17,7 +17,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 )
 
-var previous = flag.String("previous", "", "the `binary` of the release before this one")
+var (
+	previous  = flag.String("previous", "", "the `binary` of the release before this one")
+	release03 = flag.String("release03", "", "the `binary` of release 0.3")
+)
 
 // `make test-upgrade` builds that release, and runs this.
 func TestARollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
@@ -26,21 +29,26 @@ func TestARollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 
 func TestAnUnsafeRecoveryIsRefusedBesideThePreviousRelease(t *testing.T) {
 	this, c := localtest.Binary(t), startMixed(t, *previous, local.Config{Nodes: 3})
-	abandon := func(node int, says string) {
-		out, _ := exec.Command(this, "cluster", "abandon", "--accept-data-loss", "--url", c.Nodes[node].URL).CombinedOutput()
-		if !strings.Contains(string(out), says) {
-			t.Fatalf("node %d did not say %q:\n%s", node, says, out)
-		}
-	}
 	must.Do(t, c.restart(t, 0, stop, this))
 	must.Do(t, c.restart(t, 1, stop, this))
-	abandon(0, "First start this release on "+c.Nodes[2].Peer)
-	abandon(2, "this node runs an earlier release")
+	abandon(t, c.Nodes[0], "First start this release on "+c.Nodes[2].Peer)
 	must.Do(t, c.restart(t, 2, stop, this))
-	abandon(2, "The cluster serves")
+	abandon(t, c.Nodes[2], "The cluster serves")
 }
 
-// A leader of release 0.3 would erase the job, and answer with a caution that this release does not pass on.
+func TestAnUnsafeRecoveryIsNotAskedOfRelease03(t *testing.T) {
+	abandon(t, startMixed(t, *release03, local.Config{}).Nodes[0], "this node runs an earlier release")
+}
+
+// abandon runs this release's command at a node, and checks what it says.
+func abandon(t *testing.T, node *local.Node, says string) {
+	t.Helper()
+	out, _ := exec.Command(localtest.Binary(t), "cluster", "abandon", "--accept-data-loss", "--url", node.URL).CombinedOutput()
+	if !strings.Contains(string(out), says) {
+		t.Fatalf("%s did not say %q:\n%s", node.URL, says, out)
+	}
+}
+
 func TestAnErasureAfterARestoreNeedsNowBesideThePreviousRelease(t *testing.T) {
 	lost, c := startMixed(t, *previous, local.Config{}), startMixed(t, *previous, local.Config{Nodes: 3})
 	must.Get(lost.api.Publish(t.Context(), model.File{Name: "1.yaml", Source: `{version: 1, steps: [{create: jobs, fields: {photo: file}}]}`}))

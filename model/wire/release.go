@@ -1,4 +1,4 @@
 package wire
 
 // Release is the number of this release, which the server and the Go client report. CONTRIBUTING.md says what else changes with it.
-const Release = "0.4.0"
+const Release = "0.5.0"

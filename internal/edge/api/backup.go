@@ -31,6 +31,9 @@ const maxBackupIDBytes = 128
 // formatGate opens with the gates of all that [model.BackupFormat] has added.
 var formatGate = cluster.Gate{Name: fmt.Sprint("backup format ", model.BackupFormat), Protocol: 21}
 
+// A node of release 0.4 would serve scopes that a restore has revoked.
+var revokedScopesGate = cluster.Gate{Name: "a backup whose scopes may have changed since", Protocol: 22}
+
 func (s *Server) backupFormat() int {
 	if s.Cluster.Require(formatGate) != nil {
 		return model.FormerBackupFormat
@@ -215,6 +218,9 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	}
 	if in.RevokeScopes {
 		in.Revoked = revocation.WithAllScopes(in.Revoked, catalog)
+	}
+	if err := s.Cluster.Require(revokedScopesGate); err != nil && revocation.CoversScopes(in.Revoked, catalog) {
+		return model.Refused.With("%v", err)
 	}
 	if restored.Erasing && !in.Erasing {
 		if err := s.Eraser.Clean(ctx); err != nil {

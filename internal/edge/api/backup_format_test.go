@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
@@ -41,4 +44,13 @@ func TestABackupIsNotTakenFromANodeOfAnotherFormat(t *testing.T) {
 	if _, err := backup.Take(t.Context(), admin.New(node.URL, ""), t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "format 17") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestARestoreRevokesScopesOnlyOnceEveryNodeWouldObey(t *testing.T) {
+	t.Parallel()
+	source := startDepot(t)
+	catalog := decode[model.BackupInfo](source.get(fmt.Sprint("/v1/admin/backup?format=", model.BackupFormat)).body).Catalog
+	end := string(must.Get(json.Marshal(model.RestoreEnd{Backup: "b", Catalog: catalog, RevokeScopes: true})))
+	mixed := start(t, func(c *node.Config) { c.Cluster.Protocols = peer.Protocols{Oldest: 20, Newest: 21} })
+	mixed.do("POST", "/v1/admin/restore/finish", end).fails(model.Refused).says("node protocol 22")
 }

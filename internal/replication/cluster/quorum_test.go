@@ -182,7 +182,7 @@ func TestLostQuorumOfDisksWaitsForTheOperator(t *testing.T) {
 }
 
 func TestAbandonIsRefusedWhileANodeMayRunTheFormerRelease(t *testing.T) {
-	f := newFleet(t, 3, cluster.Config{Shards: 1, Protocols: peer.Protocols{Oldest: 19, Newest: 20}})
+	f := newFleet(t, 3, cluster.Config{Shards: 1, Protocols: peer.Protocols{Oldest: 20, Newest: 21}})
 	f.write(0, 5)
 	f.crash(0, 1)
 	f.base.Protocols = peer.ThisRelease

@@ -183,8 +183,9 @@ func (n *Node) Abandon(ctx context.Context, addrs []string) error {
 	return n.announce(ctx, w)
 }
 
-// proofGate is for a recovery that stays closed until it has proved its result, which a node of release 0.3 would not wait for.
-var proofGate = Gate{Name: "an unsafe recovery", Protocol: 21}
+// proofGate is for a recovery that stays closed until it has proved its result, and that may revoke the scopes.
+// A node of release 0.4 would go on serving those.
+var proofGate = Gate{Name: "an unsafe recovery", Protocol: 22}
 
 // requireProof refuses a recovery unless the nodes at addrs run a release that proves it. The gate itself cannot open without the
 // directory, so until it has, the nodes are asked.

@@ -18,8 +18,8 @@ type Protocols struct{ Oldest, Newest uint64 }
 
 // ThisRelease is what this release speaks. One that adds anything which the last cannot ignore raises Newest, and
 // puts the addition behind a gate of package cluster. It may raise Oldest as far as the Newest of the release before.
-// Release 0.1 spoke 18, release 0.2 spoke 19, and release 0.3 spoke 19 and 20.
-var ThisRelease = Protocols{Oldest: 20, Newest: 21}
+// Release 0.1 spoke 18, release 0.2 spoke 19, release 0.3 spoke 19 and 20, and release 0.4 spoke 20 and 21.
+var ThisRelease = Protocols{Oldest: 21, Newest: 22}
 
 // Includes reports whether a version is one of them.
 func (p Protocols) Includes(version uint64) bool { return p.Oldest <= version && version <= p.Newest }

@@ -23,10 +23,11 @@ import (
 // Moved says how the move that an edit asks for has ended. The zero Moved is about no edit.
 type Moved struct {
 	lens.Numbered
-	// Digest is the edit's [DigestOf]. A device chooses its numbers, and may give the same to an edit that has passed no rule.
-	Digest string
 	// Refusal has no code if the record has moved.
 	Refusal lens.Error
+	// Digest is the edit's [DigestOf]. A device chooses its numbers, and may give the same to an edit that has passed no rule.
+	// A carrier of release 0.4 gives none, and such a leader reads no further than the refusal.
+	Digest string
 }
 
 // DigestOf tells an edit of a run from any other with its number, even if their author wants them to be alike.
@@ -37,21 +38,26 @@ func DigestOf(run *Run, body string) string {
 
 // isAbout reports whether the move was that of an edit, whose body must be as it came.
 func (m *Moved) isAbout(run *Run, e *edit) bool {
-	return m.Writer != 0 && m.Numbered == (lens.Numbered{Writer: run.Writer, Seq: e.seq}) && m.Digest == DigestOf(run, e.body)
+	hasNumber := m.Writer != 0 && m.Numbered == (lens.Numbered{Writer: run.Writer, Seq: e.seq})
+	return hasNumber && (m.Digest == "" || m.Digest == DigestOf(run, e.body))
 }
 
 func appendMoved(b []byte, m *Moved) []byte {
 	if m.Writer == 0 {
 		return b
 	}
-	field := wire.AppendString(wire.AppendUint(wire.AppendUint(nil, m.Writer), m.Seq), m.Digest)
-	field = wire.AppendString(wire.AppendString(field, m.Refusal.Code), m.Refusal.Reason)
+	field := wire.AppendUint(wire.AppendUint(nil, m.Writer), m.Seq)
+	field = wire.AppendString(wire.AppendString(wire.AppendString(field, m.Refusal.Code), m.Refusal.Reason), m.Digest)
 	return wire.AppendString(wire.AppendUint(b, movedTag), wire.Freeze(field))
 }
 
 func readMoved(field string) Moved {
 	r := wire.NewReader(field)
-	return Moved{lens.Numbered{Writer: r.Uint(), Seq: r.Uint()}, r.Text(), lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}}
+	m := Moved{Numbered: lens.Numbered{Writer: r.Uint(), Seq: r.Uint()}, Refusal: lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}}
+	if r.More() {
+		m.Digest = r.Text()
+	}
+	return m
 }
 
 // errMustMove ends step 1. It is never a verdict.

@@ -8,7 +8,7 @@ export type { Change };
 export const PROTOCOL = 8;
 export const PATH = "/v1/sync";
 /** Names this library and its release, for operators. A test holds it to the release of the server. */
-export const SDK = "js/0.4.0";
+export const SDK = "js/0.5.0";
 
 export const MAX_PUSH_RUNS = 1024;
 /** A run of more than one edit that takes more than this, unpacked, is cut up again by the server. */
