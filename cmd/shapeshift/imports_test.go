@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"model/threeway", "model/items"},
 	{"model/lens"},
 	{"model/lower", "model/wire", "model/rules"},
-	{"release01/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/judge", "lab/link", "lab/mutants", "lab/postgres"},
+	{"release01/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/judge", "lab/link", "lab/mutants", "lab/postgres", "lab/repeat"},
 	{"release01/device"},
 	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
