@@ -146,7 +146,7 @@ func Open(config Config) (*Client, error) {
 		config.Network.Proxy = http.ProxyFromEnvironment
 	}
 	c := &Client{
-		files:          files{writing: map[string]bool{}},
+		files:          files{writing: map[string]bool{}, reading: map[string]int{}},
 		config:         config,
 		spaces:         map[string]*Space{},
 		wantsSync:      make(chan struct{}, 1),
@@ -436,7 +436,11 @@ func (c *Client) settle() error {
 		c.packSoon()
 		return nil
 	}
-	return errors.Join(err, c.rewind())
+	if failure := c.rewind(); failure != nil {
+		return errors.Join(err, failure)
+	}
+	c.shed() // so that the event finds room when it comes again
+	return err
 }
 
 // makingRoom makes a commit that syncing needs. If that fails, it gives up the cached files, the history, and then the staged steps of downloads.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client/upload"
@@ -46,10 +47,10 @@ func (s *Space) OpenFile(ctx context.Context, ref string) (io.ReadCloser, error)
 		f.Spaces, f.MediaType = withName(f.Spaces, s.name), file.MediaType
 		return nil
 	})
-	if local := s.client.openLocal(file); err == nil && local != nil {
-		return local, nil
-	} else if d.failure != nil {
+	if err != nil && d.failure != nil {
 		return nil, d.failure
+	} else if local := s.client.openLocal(file); local != nil {
+		return local, nil
 	}
 	again := s.startDownload(ctx, file) // there is no room to keep it
 	return again.orError(again.resume())
@@ -76,7 +77,28 @@ func (c *Client) openLocal(file schema.FileRef) io.ReadCloser {
 		}
 	}
 	f.Used = time.Now().UnixMilli()
-	return io.NopCloser(bufio.NewReaderSize(io.NewSectionReader(fileReader{c, *f}, 0, f.Size), chunkBytes))
+	c.reading[f.Hash]++
+	content := bufio.NewReaderSize(io.NewSectionReader(fileReader{c, f.Hash}, 0, f.Size), chunkBytes)
+	return localFile{content, sync.OnceFunc(func() { c.endReading(file.Hash) })}
+}
+
+// A localFile keeps its copy in the cache until it is closed.
+type localFile struct {
+	io.Reader
+	end func()
+}
+
+func (f localFile) Close() error {
+	f.end()
+	return nil
+}
+
+func (c *Client) endReading(hash string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.reading[hash]--; c.reading[hash] == 0 {
+		delete(c.reading, hash)
+	}
 }
 
 // A fileDownload reads a file from the server. It goes on from where it was, until every node in turn has failed to bring any more.

@@ -27,9 +27,6 @@ const maxLockTries = 5
 // The pages have a bucket of their own, so that the rest can be read and counted without them.
 var bucket, pagesBucket = []byte("shapeshift"), []byte("pages")
 
-// compactionBytes is how much Compact copies in one transaction.
-const compactionBytes = 8 << 20
-
 // File is storage in one bbolt file, which is locked while it is open.
 type File struct {
 	db   *bbolt.DB
@@ -209,7 +206,11 @@ func (f *File) Commit(writes map[string][]byte) error {
 		}
 		return b.SetSequence(count)
 	}
-	err := catchingDamage(func() error { return f.db.Update(write) })
+	update := func() error { return f.db.Update(write) }
+	err := catchingDamage(update)
+	if errors.Is(err, ErrDamaged) && f.Compact() == nil { // the new file lacks the bad block
+		err = catchingDamage(update)
+	}
 	f.dropMap()
 	f.lacksCommit = f.lacksCommit && (err != nil || !repairs)
 	return err
@@ -222,32 +223,6 @@ func entries(b *bbolt.Bucket) iter.Seq2[[]byte, []byte] {
 			key, value = cursor.Next()
 		}
 	}
-}
-
-// Compact implements [Compactor]. bbolt leaves old values in its free pages, so a new file takes this one's place.
-func (f *File) Compact() error {
-	draft := f.path + ".new"
-	if err := os.RemoveAll(draft); err != nil {
-		return err
-	}
-	var file *os.File
-	open := func(path string, flag int, mode os.FileMode) (_ *os.File, err error) {
-		file, err = os.OpenFile(path, flag, mode)
-		return file, err
-	}
-	fresh, err := bbolt.Open(draft, 0o600, &bbolt.Options{Timeout: lockTimeout, OpenFile: open})
-	if err != nil {
-		return err
-	}
-	if err = catchingDamage(func() error { return bbolt.Compact(fresh, f.db, compactionBytes) }); err == nil {
-		err = os.Rename(draft, f.path)
-	}
-	if err != nil {
-		return errors.Join(err, fresh.Close(), os.Remove(draft))
-	}
-	old := f.db
-	f.db, f.pageFinder = fresh, pageFinder{file: file}
-	return errors.Join(syncDir(filepath.Dir(f.path)), old.Close())
 }
 
 // Close closes the file.

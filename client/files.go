@@ -37,7 +37,7 @@ type keptFile struct {
 	MediaType string `json:"type,omitempty"`
 	// Adders are the users who have added it, and have yet to name it in an edit.
 	Adders []string `json:"adders,omitempty"`
-	// Spaces are those that are known to have it on the server.
+	// Spaces are those that have had it on the server, and whose readers may see it. They may have lost it since.
 	Spaces []string `json:"spaces,omitempty"`
 	// Used is when it was last opened, in Unix milliseconds. It is stored only with other changes.
 	Used int64 `json:"used"`
@@ -48,6 +48,7 @@ type files struct {
 	kept    map[string]*keptFile // by hash
 	writing map[string]bool      // the names of those that this launch has yet to finish
 	uploads map[string]*Upload   // by key
+	reading map[string]int       // how many readers each hash has
 }
 
 func (f *keptFile) chunkKey(offset int64) string {
@@ -180,28 +181,38 @@ func (c *Client) finishFile(f *keptFile, hash string, claim func(*keptFile) erro
 	} else if old != nil {
 		c.deleteFile(old)
 	}
-	c.trimCache(cmp.Or(c.config.FileCacheBytes, defaultFileCache) - whole.Size)
+	c.trimCache(max(1, cmp.Or(c.config.FileCacheBytes, defaultFileCache)-whole.Size))
 	c.kept[hash] = whole
 	c.saveFile(whole)
 	return nil
 }
 
 // isCached reports whether the device could do without a file.
-func (c *Client) isCached(f *keptFile) bool {
+func (c *Client) isCached(f *keptFile) bool { return len(f.Adders) == 0 && !c.unsentFiles()[f.Hash] }
+
+// unsentFiles returns the hashes of those that have uploads.
+func (c *Client) unsentFiles() map[string]bool {
+	hashes := make(map[string]bool, len(c.uploads))
 	for _, u := range c.uploads {
-		if u.file().Hash == f.Hash {
-			return false
-		}
+		hashes[u.file().Hash] = true
 	}
-	return len(f.Adders) == 0
+	return hashes
+}
+
+// cachedFiles returns those that the device could do without, the last used first.
+func (c *Client) cachedFiles() []*keptFile {
+	unsent := c.unsentFiles()
+	cached := slices.DeleteFunc(slices.Collect(maps.Values(c.kept)), func(f *keptFile) bool { return unsent[f.Hash] || len(f.Adders) > 0 })
+	slices.SortFunc(cached, func(a, b *keptFile) int { return cmp.Compare(b.Used, a.Used) })
+	return cached
 }
 
 // trimCache deletes the cached files that have gone unused for longest, until the rest take at most so many bytes. It reports whether there were any.
+// One that is being read goes only if the whole cache must.
 func (c *Client) trimCache(bytes int64) (had bool) {
-	for _, f := range slices.SortedFunc(maps.Values(c.kept), func(a, b *keptFile) int { return cmp.Compare(b.Used, a.Used) }) {
-		if !c.isCached(f) {
-			continue
-		} else if bytes -= f.Size; bytes < 0 {
+	isForRoom := bytes == 0
+	for _, f := range c.cachedFiles() {
+		if bytes -= f.Size; bytes < 0 && (isForRoom || c.reading[f.Hash] == 0) {
 			c.deleteFile(f)
 			had = true
 		}
@@ -261,10 +272,10 @@ func (c *Client) release(f *keptFile, space string) {
 	}
 }
 
-// A fileReader reads the device's copy of a file.
+// A fileReader reads whichever copy of a file the device has, so a new one may take the place of another meanwhile.
 type fileReader struct {
 	client *Client
-	file   keptFile
+	hash   string
 }
 
 var errFileGone = errors.New("the device's copy of the file is damaged, or has been deleted")
@@ -272,8 +283,12 @@ var errFileGone = errors.New("the device's copy of the file is damaged, or has b
 func (r fileReader) ReadAt(b []byte, offset int64) (n int, _ error) {
 	r.client.mu.Lock()
 	defer r.client.mu.Unlock()
-	for n < len(b) && offset < r.file.Size {
-		chunk, ok := r.client.page(r.file.chunkKey(offset))
+	f := r.client.kept[r.hash]
+	if f == nil {
+		return 0, cmp.Or(context.Cause(r.client.closed), errFileGone)
+	}
+	for n < len(b) && offset < f.Size {
+		chunk, ok := r.client.page(f.chunkKey(offset))
 		if err := context.Cause(r.client.closed); err != nil || !ok {
 			return n, cmp.Or(err, errFileGone)
 		}

@@ -164,8 +164,10 @@ func (c *Client) enqueue(edits []*Edit, instead ...*Edit) error {
 	if err != nil && !c.takesNothing && c.dropHistory() {
 		if c.commit() == nil {
 			err = c.commitEdits(edits, instead)
+		} else if failure := c.rewind(); failure != nil || !c.shed() {
+			err, c.takesNothing = errors.Join(err, failure), true
 		} else {
-			err, c.takesNothing = errors.Join(err, c.rewind()), true
+			err = c.commitEdits(edits, instead)
 		}
 	}
 	if err != nil {

@@ -45,10 +45,15 @@ func (s *Space) trimHistory(bytes int) {
 			}
 			return
 		}
-		s.history[0], s.history, s.historyBytes = nil, s.history[1:], s.historyBytes-len(e.body)
-		if !e.notes.Reapplied {
-			s.client.forget(e)
-		}
+		s.forgetOldest()
+	}
+}
+
+func (s *Space) forgetOldest() {
+	e := s.history[0]
+	s.history[0], s.history, s.historyBytes = nil, s.history[1:], s.historyBytes-len(e.body)
+	if !e.notes.Reapplied {
+		s.client.forget(e)
 	}
 }
 
@@ -115,6 +120,7 @@ func (c *Client) startOver(epoch uint64) error {
 		c.saveEdit(e)
 	}
 	for _, e := range c.editsWhere(anyEdit) {
+		c.offerAgain(e)
 		if c.hide(e); c.shown.Tie(&e.edit) {
 			e.body = e.edit.Body()
 			c.saveEdit(e)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func Encode(record any) (fields map[string]any, err error) {
 
 func convert(from, to any) error {
 	text, err := json.Marshal(from)
-	if err != nil {
+	if err = cmp.Or(err, value.CheckNumbers(text)); err != nil {
 		return err
 	}
 	return json.Unmarshal(text, to)

@@ -20,6 +20,8 @@ type Left struct {
 	// State is that of the connection at the end, and Reason is why that is so, if it is known.
 	State  session.State `json:"state"`
 	Reason string        `json:"reason,omitempty"`
+	// Damage is the text of [Client.Damage], if there is any. Unsent edits may then have been lost, whatever Done says.
+	Damage string `json:"damage,omitempty"`
 }
 
 // refusals are the states that only somebody else can end, so to wait would waste a background task's time.
@@ -38,8 +40,12 @@ func (c *Client) SyncOnce(ctx context.Context) (Left, error) {
 		cancel()
 	}()
 	err := c.Sync(ctx)
-	if err == nil {
-		err = c.Uploaded(ctx)
+	if ctx.Err() == nil && !errors.Is(err, ErrUserChanged) { // whatever else has failed, files can go, and that may make room
+		unsent := c.Uploaded(ctx)
+		if errors.Is(err, errNotScrubbed) {
+			err = c.Sync(ctx)
+		}
+		err = cmp.Or(err, unsent)
 	}
 	if closed := context.Cause(c.closed); closed != nil {
 		return Left{}, closed
@@ -51,6 +57,9 @@ func (c *Client) SyncOnce(ctx context.Context) (Left, error) {
 	}
 	if err = cmp.Or(status.Err, err); err != nil {
 		left.Reason = err.Error()
+	}
+	if damage := c.Damage(); damage != nil {
+		left.Damage = damage.Error()
 	}
 	return left, nil
 }

@@ -62,33 +62,26 @@ func (l loader) loadUpload(data []byte) error {
 }
 
 // queueUploads is told of new edits, and of any that they replace, just before they are committed. If the commit fails, it must be undone.
+//
+// Only the server knows whether it still has a file, and it answers at once if so. The one file that needs no question is one
+// that the edit merely leaves in its record.
 func (c *Client) queueUploads(edits, instead []*Edit) (undo func()) {
 	before := map[string]*Upload{}
 	for _, e := range edits {
 		for hash, file := range filesIn(e.edit.Ops) {
-			f := c.kept[hash]
-			if f != nil && slices.Contains(f.Spaces, e.Space) {
-				if slices.Contains(f.Adders, c.config.User) { // the server has it, so it joins the cache
-					f.Adders = withoutName(f.Adders, c.config.User)
-					c.saveFile(f)
-				}
+			f, isRepeated := c.kept[hash], c.isNamedAlready(e, hash)
+			if isRepeated && f != nil && slices.Contains(f.Spaces, e.Space) && !slices.Contains(f.Adders, e.notes.User) {
 				continue
-			} else if f != nil {
-				file = schema.FileRef{Hash: hash, Size: f.Size, MediaType: f.MediaType}
 			}
-			u := Upload{Space: e.Space, Ref: file.String(), User: c.config.User, Edit: e.id, Time: e.edit.Time, Repeats: true}
-			known := c.uploads[u.key()]
+			u := c.uploadFor(e, file)
 			if _, isNoted := before[u.key()]; !isNoted {
-				before[u.key()] = known
+				before[u.key()] = c.uploads[u.key()]
 			}
-			if known != nil {
-				u = *known
-			}
-			u.Repeats, u.NamedBy = u.Repeats && c.isNamedAlready(e, hash), append(slices.Clone(u.NamedBy), e.id)
+			u.Repeats = u.Repeats && isRepeated
 			for _, old := range instead {
 				u.disown(old)
 			}
-			c.putUpload(&u)
+			c.putUpload(u)
 		}
 	}
 	return func() {
@@ -96,6 +89,30 @@ func (c *Client) queueUploads(edits, instead []*Edit) (undo func()) {
 			if c.dropUploads(func(other *Upload) bool { return other.key() == key }); u != nil {
 				c.putUpload(u)
 			}
+		}
+	}
+}
+
+// uploadFor returns the upload of a file, with one more edit that needs it. The caller puts it.
+func (c *Client) uploadFor(e *Edit, file schema.FileRef) *Upload {
+	if f := c.kept[file.Hash]; f != nil {
+		file.Size, file.MediaType = f.Size, f.MediaType
+	}
+	u := Upload{Space: e.Space, Ref: file.String(), User: e.notes.User, Edit: e.id, Time: e.edit.Time, Repeats: true}
+	if known := c.uploads[u.key()]; known != nil {
+		u = *known
+	}
+	u.NamedBy = append(slices.Clone(u.NamedBy), e.id)
+	return &u
+}
+
+// offerAgain is for an edit that is sent again after a restore, which may have lost the files that the cluster had confirmed.
+func (c *Client) offerAgain(e *Edit) {
+	for hash, file := range filesIn(e.edit.Ops) {
+		if f := c.kept[hash]; f != nil && slices.Contains(f.Spaces, e.Space) {
+			u := c.uploadFor(e, file)
+			u.NamedBy = slices.Compact(slices.Sorted(slices.Values(u.NamedBy))) // it may still have been waiting
+			c.putUpload(u)
 		}
 	}
 }
@@ -187,7 +204,7 @@ func (c *Client) dueUploads() (due []string, files []upload.File, lacking []Uplo
 			continue
 		}
 		if f := c.kept[u.file().Hash]; f != nil {
-			due, files = append(due, u.key()), append(files, upload.File{Space: u.Space, Ref: u.file(), Content: fileReader{c, *f}})
+			due, files = append(due, u.key()), append(files, upload.File{Space: u.Space, Ref: u.file(), Content: fileReader{c, f.Hash}})
 		} else {
 			lacking = append(lacking, *u)
 		}

@@ -4,7 +4,8 @@
 // A port holds one device. The host writes one JSON request at a time, and reads the events as lines of JSON on a thread of its own.
 // Nothing calls back into the host, and neither side frees the other's memory.
 //
-// Requests run side by side. Each has an id of the host's choosing, and ends with exactly one event that has that id and a result or an error.
+// Requests take effect in the order in which they were written, so a write never passes another write, a read or a change of user.
+// One that waits, for a verdict, the network, a file or a change to what it watches, lets the next one begin. Each has an id of the host's choosing, and ends with exactly one event that has that id and a result or an error.
 // A watch sends items before that, each after the host has asked for more. A write sends its edit as an item once that is on disk, and its result is the verdict.
 //
 // A bad handle, bad input or a request after close is an error. So is a panic, which ends the port with an event that has no id.
@@ -188,6 +189,8 @@ type status struct {
 	State   string `json:"state"`
 	Error   string `json:"error,omitempty"`
 	Pending int    `json:"pending"`
+	// Damage says what this launch has had to drop from the device's file.
+	Damage string `json:"damage,omitempty"`
 }
 
 type edit struct {

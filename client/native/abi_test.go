@@ -2,8 +2,11 @@ package native
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -14,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A host uses a port as another language would. It reads a few bytes at a time.
@@ -246,5 +250,58 @@ func TestRespellKeepsWhatTheUserLeftAlone(t *testing.T) {
 		if got := respell(parse(c[0]), parse(c[1]), parse(c[2])); !reflect.DeepEqual(got, parse(c[3])) {
 			t.Errorf("%v gives %v", c, got)
 		}
+	}
+}
+
+func TestRequestsTakeEffectInTheOrderInWhichTheyWereWritten(t *testing.T) {
+	const writes = 100
+	h := opened(t, filepath.Join(t.TempDir(), "device"))
+	h.ask(creating, `{"key"`)
+	for n := range writes {
+		h.write(fmt.Sprintf(`{"id":%d,"do":"edit","space":"north:crew","ops":[{"op":"update","collection":"inspections","id":"i","set":{"title":"%d"}}]}`, 100+n, n))
+		if n%2 == 0 { // it is still made
+			h.write(fmt.Sprintf(`{"id":%d,"do":"cancel"}`, 100+n))
+		}
+	}
+	h.write(`{"id":3,"do":"get","record":"i",` + inspections + "}")
+	made, e := int64(0), h.next()
+	for ; e.ID != 3; e = h.next() {
+		if e.Item == nil {
+			continue
+		} else if e.ID != 100+made {
+			t.Fatalf("write %d was made in the place of %d", e.ID-100, made)
+		}
+		made++
+	}
+	var got client.Record
+	if err := json.Unmarshal(e.Result, &got); err != nil || got.Fields["title"] != fmt.Sprint(writes-1) {
+		t.Errorf("the read gives %v: %v", got.Fields["title"], err)
+	}
+}
+
+func TestAHostIsToldThatAnEditWasLost(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "device")
+	h := opened(t, path)
+	h.ask(creating, `{"key"`)
+	h.ask(`{"id":4,"do":"close"}`, closed)
+	h.expects("null")
+	must.Do(t, os.WriteFile(path, bytes.ReplaceAll(must.Get(os.ReadFile(path)), []byte(`"seq":1,`), []byte(`"seq":7,`)), 0o600))
+	h = opened(t, path)
+	h.ask(`{"id":2,"do":"status"}`, `{"state":"offline","pending":0,"damage":"the device's storage was damaged: unsent edits`)
+	h.write(`{"id":3,"do":"syncOnce"}`)
+	if left := h.next().Result; !bytes.Contains(left, []byte(`"damage":"the device's`)) {
+		t.Errorf("there is left %s", left)
+	}
+}
+
+func TestAnIntegerThatWouldBeRoundedIsRefused(t *testing.T) {
+	h := opened(t, filepath.Join(t.TempDir(), "device"))
+	h.ask(strings.Replace(creating, `"Pump"`, `[1234567890123456789]`, 1), "invalid: 1234567890123456789 has more digits")
+	if _, err := client.Encode(struct{ N int64 }{1234567890123456789}); err == nil {
+		t.Error("client.Encode has rounded it")
+	} else if _, err := value.Encode([]any{int64(-1234567890123456789)}); err == nil {
+		t.Error("value.Encode has rounded it")
+	} else if _, err := value.Encode(int64(1e18)); err != nil {
+		t.Errorf("one that reads back as it was given is refused: %v", err)
 	}
 }

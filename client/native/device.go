@@ -78,9 +78,14 @@ func (d *device) abandon() {
 
 func (c *call) follow() (any, error) { return nil, c.client.Follow(c.Space) }
 func (c *call) leave() (any, error)  { return nil, c.client.Leave(c.Space) }
-func (c *call) sync() (any, error)   { return nil, c.client.Sync(c.ctx) }
+
+func (c *call) sync() (any, error) {
+	c.yield()
+	return nil, c.client.Sync(c.ctx)
+}
 
 func (c *call) syncOnce() (any, error) {
+	c.yield()
 	ctx, cancel := context.WithTimeout(c.ctx, time.Duration(min(max(c.Millis, 0), math.MaxInt32))*time.Millisecond)
 	defer cancel()
 	return c.client.SyncOnce(ctx)

@@ -9,6 +9,7 @@ import (
 )
 
 func (c *call) addFile() (any, error) {
+	c.yield()
 	if c.Path == "" {
 		return c.client.AddFile(bytes.NewReader(c.Bytes), c.MediaType)
 	}
@@ -21,6 +22,7 @@ func (c *call) addFile() (any, error) {
 }
 
 func (c *call) readFile() (any, error) {
+	c.yield()
 	content, err := c.space().OpenFile(c.ctx, c.Ref)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/internal/panics"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // ports has every port whose handle is not spent.
@@ -80,6 +82,8 @@ type port struct {
 	calls   map[int64]*call
 	asks    map[int64]chan *request
 	lastAsk int64
+	// turn is closed once the latest call has let the next one begin. It is nil before the first.
+	turn chan struct{}
 }
 
 // A call is a request that has yet to end.
@@ -90,6 +94,8 @@ type call struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	more   chan struct{}
+	// yield lets the next call begin. A verb calls it before it waits.
+	yield func()
 }
 
 func (p *port) accept(text []byte) int {
@@ -100,6 +106,10 @@ func (p *port) accept(text []byte) int {
 		var named struct{ ID int64 }
 		_ = json.Unmarshal(text, &named) // it then has no id
 		r = &request{ID: named.ID}
+	} else if len(r.Ops)+len(r.Set)+len(r.Query) > 0 {
+		if err = value.CheckNumbers(text); err != nil {
+			err = &failure{string(lens.Invalid), err.Error()}
+		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -182,9 +192,15 @@ func (p *port) start(r *request) error {
 	c := &call{request: r, device: p.device, port: p, more: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	p.calls[r.ID] = c
+	mine, next := p.turn, make(chan struct{})
+	p.turn, c.yield = next, sync.OnceFunc(func() { close(next) })
 	p.running.Go(func() {
 		defer p.survive()
+		if mine != nil {
+			<-mine // even if it is cancelled, since those after it must not pass those before
+		}
 		result, err := verb(c)
+		c.yield()
 		c.cancel(nil)
 		p.mu.Lock()
 		delete(p.calls, r.ID)

@@ -100,6 +100,7 @@ func (c *call) stream(next func() (any, error)) error {
 }
 
 func (c *call) await(signal <-chan struct{}) error {
+	c.yield()
 	select {
 	case <-signal:
 		return nil
@@ -139,6 +140,9 @@ func statusOf(c *call) (status, error) {
 	s := status{State: string(present.State), Pending: len(c.client.Pending())}
 	if present.Err != nil {
 		s.Error = present.Err.Error()
+	}
+	if damage := c.client.Damage(); damage != nil {
+		s.Damage = damage.Error()
 	}
 	return s, nil
 }

@@ -30,6 +30,7 @@ func writing(write func(*call) (written, error)) func(*call) (any, error) {
 		if err := c.send(described); err != nil {
 			return nil, err
 		}
+		c.yield()
 		return w.edit.Wait(c.ctx)
 	}
 }

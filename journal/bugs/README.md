@@ -1566,3 +1566,14 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 ## Bugs of release 0.4
 
 - [Beside a node of release 0.4, the end of a queued move was misread](end-of-a-move-is-misread-beside-release-04.md)
+- [A Go tablet that had filled its disk never recovered](full-go-tablet-never-recovers.md)
+- [Hundreds of unsent photos stalled a Go device](go-device-stalls-on-hundreds-of-photos.md)
+- [The Go client never uploaded a file that was attached again](go-file-attached-again-is-never-uploaded.md)
+- [Two readers of one photo broke each other in the Go client](go-readers-of-one-photo-break-each-other.md)
+- [Go and Kotlin rounded a long integer](go-rounds-a-long-integer.md)
+- [Go and Kotlin tablets lost their photos in a restore](go-tablet-loses-its-photos-in-a-restore.md)
+- [Kotlin hung after one answer did not fit the heap](kotlin-hangs-after-a-large-answer.md)
+- [A Kotlin app was never told that an edit was lost](kotlin-is-not-told-of-damage.md)
+- [Kotlin made one thread's writes out of order](kotlin-writes-are-made-out-of-order.md)
+- [One bad block stopped a Go device for good](one-bad-block-stops-a-go-device.md)
+- [Photos never left a nearly full Go tablet](photos-never-leave-a-nearly-full-go-tablet.md)

@@ -23,6 +23,8 @@ export interface Language {
   name: "kotlin" | "swift";
   /** The guide's program, without the indentation that the guide leaves out. */
   program: string;
+  /** The titles of the stories that only this language has. */
+  calls?: Record<string, string>;
   /** Builds the apps in a folder outside the checkout. */
   build(server: string, dir: string, schemas: Schemas): Promise<Launcher>;
 }
@@ -114,7 +116,10 @@ export function playStories(language: Language): void {
 
   test("the library's calls", async (t) => {
     const { play } = await world(t, schemas.types.migrations);
-    for (const [story, title] of Object.entries(CALLS)) {
+    for (const [story, title] of Object.entries({
+      ...CALLS,
+      ...language.calls,
+    })) {
       await t.test(title, async () => void (await play("types", story)));
     }
   });

@@ -1,6 +1,7 @@
 package value
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -27,6 +28,24 @@ func IsTooLong(number string) bool {
 
 // FloatDigits is how many digits a program may print of a float64, although fewer would do.
 const FloatDigits = 17
+
+// CheckNumbers returns an error if valid JSON has a number for which [IsTooLong] holds.
+func CheckNumbers(data []byte) error {
+	if number := FindTooLong(data); number != "" {
+		return fmt.Errorf("%s has more digits than a number can keep, so give it as a string", number)
+	}
+	return nil
+}
+
+// appendInteger refuses one that would be rounded.
+func appendInteger(b []byte, n int64) ([]byte, error) {
+	if n > MaxSafeInt || n < -MaxSafeInt {
+		if err := CheckNumbers(strconv.AppendInt(nil, n, 10)); err != nil {
+			return nil, err
+		}
+	}
+	return appendNumber(b, float64(n))
+}
 
 // FindTooLong returns the first number in valid JSON for which [IsTooLong] holds, or "".
 func FindTooLong(data []byte) string {

@@ -101,9 +101,9 @@ func appendValue(b []byte, v any, depth int) (_ []byte, err error) {
 		}
 		return append(b, byte(TagFalse)), nil
 	case int:
-		return appendNumber(b, float64(v))
+		return appendInteger(b, int64(v))
 	case int64:
-		return appendNumber(b, float64(v))
+		return appendInteger(b, v)
 	case float64:
 		return appendNumber(b, v)
 	case string:

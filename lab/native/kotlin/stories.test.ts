@@ -7,6 +7,10 @@ const EXAMPLE = `${ROOT}kotlin/example/src/main/kotlin`;
 
 playStories({
   name: "kotlin",
+  calls: {
+    "large-answer":
+      "an answer that does not fit the heap ends the database, which opens again",
+  },
   program: fs
     .readFileSync(`${EXAMPLE}/Main.kt`, "utf8")
     .replaceAll("\n    ", "\n"),
@@ -23,6 +27,7 @@ playStories({
     );
     return (build) => [
       "java",
+      ...(build === "types" ? ["-Xmx96m"] : []),
       ...classPath,
       build === "example" ? "MainKt" : "stories.StoriesKt",
     ];

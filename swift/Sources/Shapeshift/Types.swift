@@ -40,6 +40,8 @@ public enum SyncState: String, Decodable, Sendable {
 
 public struct SyncStatus: Decodable, Hashable, Sendable {
     public let state: SyncState
+    /// This launch has had to drop something from the device's file, perhaps an unsent edit. Tell the user.
+    public let damage: String?
     public let pending: Int
     public let error: String?
 }
@@ -51,6 +53,8 @@ public struct Left: Decodable, Hashable, Sendable {
     public let files: Int
     public let state: SyncState
     public let reason: String?
+    /// That of `SyncStatus`.
+    public let damage: String?
 }
 
 /// The server's decision on an edit. One that is rejected has had no effect at all.

@@ -132,3 +132,14 @@ suspend fun Cluster.mistakes() {
     same(listOf(refusal { edit.verdict() }, refusal { jobs.get("j") }, refusal { jobs.create(job("k")) }), List(3) { "closed" })
     open("mistakes", SchemaV1).use { same(it.space(CREW).jobs.count(), 1) }
 }
+
+/** The file's bytes and their text cannot both fit the heap. */
+suspend fun Cluster.largeAnswer() {
+    val db = open("large", SchemaV1)
+    val video = java.io.File("video")
+    java.io.RandomAccessFile(video, "rw").use { it.setLength(Runtime.getRuntime().maxMemory() / 2) }
+    val ref = db.addFile(video)
+    same(refusal { db.space(CREW).readFile(ref) }, "internal")
+    same(refusal { db.space(CREW).jobs.create(job("j")) }, "internal")
+    open("large", SchemaV1).use { same(it.space(CREW).jobs.count(), 0) }
+}

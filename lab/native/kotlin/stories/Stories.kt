@@ -40,6 +40,7 @@ suspend fun main(args: Array<String>) = withTimeout(PATIENCE * 2) {
             "forms" -> forms()
             "users" -> users()
             "mistakes" -> mistakes()
+            "large-answer" -> largeAnswer()
             else -> error("there is no story ${args[0]}")
         }
     }

@@ -45,18 +45,33 @@ internal class Port {
     private val sources = ConcurrentHashMap<Long, suspend () -> String>()
     private val asks = CoroutineScope(SupervisorJob() + Dispatchers.IO)
 
-    /** The event with which a panic has ended the port. */
+    /** The event with which a failure has ended the port. */
     @Volatile private var lastWords: JsonObject? = null
 
     init {
         thread(isDaemon = true, name = "shapeshift-events") {
             try {
                 Events(handle).bufferedReader().forEachLine { deliver(Json.parseToJsonElement(it).jsonObject) }
+            } catch (problem: Throwable) {
+                giveUp(problem)
             } finally {
                 asks.cancel()
                 waiting.values.forEach { it.end(null) }
             }
         }
+    }
+
+    /** An event has been lost, as when it does not fit the heap, and nobody knows whose it was. So the port ends, and frees its file. */
+    private fun giveUp(problem: Throwable) {
+        lastWords = buildJsonObject {
+            putJsonObject("error") {
+                put("code", "internal")
+                put("message", "an answer could not be read: $problem")
+            }
+        }
+        write(lastId.incrementAndGet(), "close") {}
+        val unread = ByteArray(DEFAULT_BUFFER_SIZE)
+        while (Library.shapeshift_read(handle, unread, unread.size) > 0) continue
     }
 
     /** A request that has been sent. */

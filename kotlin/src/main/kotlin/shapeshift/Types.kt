@@ -38,12 +38,20 @@ enum class State {
     @SerialName("different_cluster") DIFFERENT_CLUSTER,
 }
 
+/** If there is [damage], this launch has had to drop something from the device's file, perhaps an unsent edit. Tell the user. */
 @Serializable
-data class Status(val state: State = State.CONNECTING, val pending: Int, val error: String? = null)
+data class Status(val state: State = State.CONNECTING, val pending: Int, val error: String? = null, val damage: String? = null)
 
-/** What remains after [Shapeshift.syncOnce]. */
+/** What remains after [Shapeshift.syncOnce]. [damage] is that of [Status]. */
 @Serializable
-data class Left(val done: Boolean, val edits: Int, val files: Int, val state: State = State.CONNECTING, val reason: String? = null)
+data class Left(
+    val done: Boolean,
+    val edits: Int,
+    val files: Int,
+    val state: State = State.CONNECTING,
+    val reason: String? = null,
+    val damage: String? = null,
+)
 
 /** The server's decision on an edit. */
 sealed interface Verdict

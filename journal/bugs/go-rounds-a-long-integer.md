@@ -1,0 +1,13 @@
+# Go and Kotlin rounded a long integer
+
+**Found by** an independent test of the product from outside, by a model.
+
+**How it showed.** 1234567890123456789 in a `json` field was applied as 1234567890123456800. HTTP refuses it.
+
+**Cause.** `value.Encode`, `client.Encode` and the port each made a float of it without a check.
+
+**Fix.** All three refuse a number that would read back with other digits, by the test that HTTP uses.
+
+**Test.** `TestAnIntegerThatWouldBeRoundedIsRefused` in `client/native/abi_test.go`.
+
+**Cost.** None.
