@@ -177,26 +177,34 @@ func TestASingleNodeOnAnOlderCopy(t *testing.T) {
 	s.agree("new0 new1 new2", early, late)
 }
 
-func TestASingleNodeNoticesACursorFromALostHistory(t *testing.T) {
+func TestASingleNodeNoticesACursorFromALostHistory(t *testing.T) { noticesALostCursor(t, 1) }
+
+func TestThreeNodesOnOldDisksNoticeACursorFromALostHistory(t *testing.T) { noticesALostCursor(t, 3) }
+
+func noticesALostCursor(t *testing.T, nodes int) {
 	t.Parallel()
-	s := start(t, local.Config{Shards: 1, Migrations: migrations})
-	only := s.local.Nodes[0]
+	s := start(t, local.Config{Nodes: nodes, Shards: 1, Migrations: migrations})
+	all := s.local.Nodes
 	s.write("kept", 1)
 	innocent, byChanges := s.tablet(), s.tablet()
 	innocent.Disconnect()
-	putBack := s.copyDisks(only)
-	s.up(only)
+	putBack := s.copyDisks(all...)
+	s.up(all...)
 	s.write("lost", 2)
 	s.sync(byChanges)
 	bySnapshot := s.tablet()
 	byChanges.Disconnect()
 	bySnapshot.Disconnect()
 	putBack()
-	s.up(only)
+	s.up(all...)
 
 	s.write("new", 3)
 	s.agree("kept0 new0 new1 new2", innocent, byChanges, bySnapshot)
-	if told := s.metric(only, "shapeshift_cursors_past_head_total"); told != 2 {
+	told := 0.0
+	for _, n := range all {
+		told += s.metric(n, "shapeshift_cursors_past_head_total")
+	}
+	if told != 2 {
 		t.Errorf("%v devices were made to start over, not the 2 that saw lost edits", told)
 	}
 }

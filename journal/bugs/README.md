@@ -1577,3 +1577,9 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Kotlin made one thread's writes out of order](kotlin-writes-are-made-out-of-order.md)
 - [One bad block stopped a Go device for good](one-bad-block-stops-a-go-device.md)
 - [Photos never left a nearly full Go tablet](photos-never-leave-a-nearly-full-go-tablet.md)
+- [Three nodes on old disks left a tablet `synced` and wrong](cluster-on-old-disks-leaves-a-tablet-wrong.md)
+- [After a long stop, a follower removed all earlier points at once for a fresh erasure](follower-dates-an-erasure-from-its-last-point.md)
+- [A follower deleted every good restore point when its cluster was started on old disks](follower-deletes-good-points-for-old-disks.md)
+- [`adopt-files` before `cluster abandon` brought a revoked token back](old-disks-seal-the-store-that-they-adopt.md)
+- [A restore vouched for a file store that was older than its backup](restore-trusts-an-old-copy-of-the-store.md)
+- [Scopes that were narrowed under release 0.4 were served again after a restore](scopes-narrowed-before-an-upgrade-are-not-noted.md)

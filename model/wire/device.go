@@ -20,7 +20,7 @@ type Hello struct {
 	// move to the node that leads its shard. See [Moved].
 	Home string
 	// Digest is that of the entry at Revision, or 0 if it came with none. It tells the device's entries
-	// from others that took their place after a lone node was put back to an older copy.
+	// from others that took their place after all disks were put back to older copies.
 	Digest uint64
 	// If Pinned is set, a token for any other than Subject is refused. It lets a device that cannot
 	// read its token push before Welcome, with no risk of sending one user's edits as another's.
@@ -86,7 +86,7 @@ type Follow struct {
 	Resume string // from the last page of an unfinished snapshot that the device has kept
 	Tail   bool   // start at the end of the log, for a follower that keeps no records
 	// Time is that of the change at Cursor, or 0. It tells that change from one that took its place
-	// after a lone node was put back to an older copy.
+	// after all disks were put back to older copies.
 	Time uint64
 	// Replaces says that the device shows a copy, although Cursor is 0. Release 0.2 neither sends nor reads it.
 	Replaces bool
@@ -111,8 +111,8 @@ func (f *Follow) read(r *Reader) {
 	f.Replaces = r.More() && r.Uint() == 1
 }
 
-// Cursor says how far a device has read a space that it holds and is not following, as [Follow] would. A cluster
-// with one replica compares it with its log before it decides any push. Any other ignores it.
+// Cursor says how far a device has read a space that it holds and is not following, as [Follow] would. The cluster
+// compares it with its log before it decides a push to that space, or any push if it has one replica.
 type Cursor struct {
 	Space          string
 	Position, Time uint64

@@ -70,7 +70,7 @@ func (s *Server) backupInfo(c *call) error {
 	revoked = revocation.WithFormerScopes(revoked, catalog)
 	return c.reply(model.BackupInfo{
 		Format: format, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
-		FileStore: s.Files.Directory(), LastSetAside: last, Orders: orders,
+		FileStore: s.Files.Directory(), Confirmed: s.Lasting.LastConfirmed(), LastSetAside: last, Orders: orders,
 	})
 }
 

@@ -53,19 +53,21 @@ func (c *conn) checkOpen() error {
 	return nil
 }
 
-// checkCatalog returns the Close for a device that holds entries which a lone node has lost. It comes
+// checkCatalog returns the Close for a device that holds entries which the cluster has lost. It comes
 // before the device's pushes and feeds, which would be read under other entries than its own.
 func (c *conn) checkCatalog(hello *wire.Hello) error {
 	g := c.gateway
-	if hello.Revision == 0 || g.Cluster.Identity().Replicas != 1 {
+	if hello.Revision == 0 {
 		return nil
 	}
 	if hello.Revision > g.Shards.Revision() {
 		// A device can be sent an entry before any shard has it, so only the directory can say that it is lost.
 		ctx, cancel := context.WithTimeout(c.ctx, shardTimeout)
 		defer cancel()
-		if errors.Join(g.Shards.Refresh(ctx), c.learnCatalog()) != nil {
+		if err := errors.Join(g.Shards.Refresh(ctx), c.learnCatalog()); err != nil && g.isLone() {
 			return busy("the catalog cannot be read just now")
+		} else if err != nil { // edits do not wait for the directory
+			return nil
 		}
 	}
 	sent := g.catalog.of(g.Shards.Translator().Catalog())

@@ -207,10 +207,7 @@ func (f *follow) takeSequel() string {
 	for _, page := range s.pages[:final.page+1] {
 		steps.WriteString(encode(&wire.Snapshot{Space: f.next.Space, Log: page.log, Cursor: page.after, Resume: noResume}))
 	}
-	last := wire.Snapshot{Space: f.next.Space, Cursor: final.position}
-	if f.next.Lone {
-		last.Time = final.time
-	}
+	last := wire.Snapshot{Space: f.next.Space, Cursor: final.position, Time: final.time}
 	f.lastStep, f.endsAt = encode(&last), final.position
 	return steps.String()
 }

@@ -70,6 +70,8 @@ type Point struct {
 	Finished time.Time `json:"finished"`
 	// Erasures counts the points, up to this one, that lack erased values which the point before them may have.
 	Erasures uint64 `json:"erasures"`
+	// ErasedAt is a time before which none of the erasures that were counted last was made. It is zero if they could not be dated.
+	ErasedAt time.Time `json:"erasedAt,omitzero"`
 	// Contents names the chunks of its [contents], which are large and change little.
 	Contents []string `json:"contents"`
 }
@@ -81,6 +83,8 @@ type contents struct {
 	Files    []listedFile `json:"files"`
 	// FileObjects has the object of each file, by its hash.
 	FileObjects map[string]string `json:"fileObjects"`
+	// Heads is nil in a point from before release 0.5.
+	Heads heads `json:"heads"`
 	erasureMarks
 }
 

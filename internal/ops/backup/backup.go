@@ -63,8 +63,9 @@ type Manifest struct {
 	Catalog  []schema.Entry `json:"catalog"`
 	Files    Files          `json:"files"`
 	Lists
-	// FileStore is that of [model.BackupInfo].
-	FileStore string `json:"fileStore,omitempty"`
+	// FileStore and Confirmed are those of [model.BackupInfo].
+	FileStore string    `json:"fileStore,omitempty"`
+	Confirmed time.Time `json:"confirmed,omitzero"`
 }
 
 // A Part is the file of one shard.
@@ -174,7 +175,7 @@ func copyCluster(ctx context.Context, client *admin.Client, before *model.Backup
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
 	m.Format = max(before.Format, after.Format) // the last node may have been upgraded meanwhile
-	m.Catalog, m.FileStore, m.Finished = after.Catalog, after.FileStore, time.Now().UTC()
+	m.Catalog, m.FileStore, m.Confirmed, m.Finished = after.Catalog, after.FileStore, after.Confirmed, time.Now().UTC()
 	m.Lists, err = listsOf(ctx, client, &after)
 	return m, err
 }

@@ -68,7 +68,7 @@ func (a *Archive) Extract(ctx context.Context, p Point, dir string, report func(
 	if err != nil {
 		return nil, err
 	}
-	b.Learn(latest.Lists, latest.Finished)
+	b.learnFromLater(latest)
 	b.keepFieldsErased(latest.Catalog)
 	return b, nil
 }

@@ -57,7 +57,7 @@ func NewFollower(ctx context.Context, client *admin.Client, location string, kee
 	return &Follower{Retention: keep, client: client, archive: archive, warn: warn, points: map[uint64]*Point{}, lastUse: map[string]uint64{}}, nil
 }
 
-// Run begins a round at every interval, until the context ends, the token is refused, or another cluster answers.
+// Run begins a round at every interval, until the context ends, the token is refused, or a cluster answers that does not continue the archive.
 func (f *Follower) Run(ctx context.Context, every time.Duration, report func(Report, error)) error {
 	for {
 		next := time.Now().Add(every)
@@ -117,10 +117,12 @@ func (f *Follower) addPoint(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	r := &round{
-		upload: upload{archive: f.archive, point: f.latest + 1},
-		known:  map[listedFile]int64{}, lastMarks: f.last.erasureMarks, lastErasures: f.lastPoint().Erasures,
+	if f.last.Heads == nil {
+		if f.last.Heads, err = f.archive.readHeads(ctx, &f.last); err != nil && !errors.Is(err, errDamaged) { // the next point mends damage
+			return err
+		}
 	}
+	r := &round{upload: upload{archive: f.archive, point: f.latest + 1}, known: map[listedFile]int64{}, last: &f.last, lastPoint: f.lastPoint()}
 	for _, name := range objects {
 		if point, key, ok := parseObject(name); ok && (point == r.point || f.latest > 0 && f.lastUse[name] == f.latest) {
 			r.usable.Store(key, name)

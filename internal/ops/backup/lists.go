@@ -75,11 +75,32 @@ func isFile(path string) bool {
 
 // learnNotes adds what a file store holds.
 func (b *Backup) learnNotes(notes []model.Note, err error) error {
-	isComplete := func(n model.Note) bool { return !n.CompleteSince.IsZero() && !n.CompleteSince.After(b.ListsAsOf) }
+	isComplete := func(n model.Note) bool {
+		return !n.CompleteSince.IsZero() && !n.CompleteSince.After(b.ListsAsOf) && !b.isNewerThanStore(n.Confirmed)
+	}
 	if b.Add(model.ListsIn(notes)); slices.ContainsFunc(notes, isComplete) && err == nil {
 		b.HasAllRevoked, b.HasAllErased = true, true
 	}
 	return err
+}
+
+// confirmedSlack is how long before a backup began its store may last have been confirmed, since two clocks give those times.
+const confirmedSlack = 10 * time.Minute
+
+// isNewerThanStore reports whether a file store that was last confirmed at some time is a copy from before the backup.
+// A backup from before release 0.5 does not say when its store was confirmed, and some of their stores never were.
+func (m *Manifest) isNewerThanStore(confirmed time.Time) bool {
+	if m.Confirmed.IsZero() {
+		return !confirmed.IsZero() && confirmed.Before(m.Began.Add(-confirmedSlack))
+	}
+	return confirmed.Before(m.Confirmed)
+}
+
+// learnFromLater adds what another backup of the cluster knows.
+func (b *Backup) learnFromLater(other *Manifest) {
+	if b.Learn(other.Lists, other.Finished); other.Epoch == b.Epoch && other.Confirmed.After(b.Confirmed) {
+		b.Confirmed = other.Confirmed
+	}
 }
 
 func (b *Backup) notesIn(dir string) ([]model.Note, error) {
@@ -89,8 +110,8 @@ func (b *Backup) notesIn(dir string) ([]model.Note, error) {
 // isBlankStore reports whether a directory is the store of a cluster which has had nothing to note, and so has nothing to add.
 func isBlankStore(dir string) bool {
 	_, unclaimed := os.Stat(filepath.Join(dir, ownership.Folder))
-	_, unlisted := os.Stat(filepath.Join(dir, "lists"))
-	return unclaimed == nil && errors.Is(unlisted, fs.ErrNotExist)
+	notes, _ := fs.Glob(os.DirFS(dir), "lists/*/*.json") // the pattern is sound
+	return unclaimed == nil && len(notes) == 0
 }
 
 // LearnFromFileStores adds the lists in the old cluster's file store, if the new cluster has that, or it is a directory on this machine.
@@ -144,7 +165,7 @@ func (b *Backup) learnFromBackup(dir string) error {
 	} else if !b.IsOf(other.Catalog) {
 		return fmt.Errorf("%s is a backup of another cluster", dir)
 	}
-	b.Learn(other.Lists, other.Finished)
+	b.learnFromLater(other)
 	return nil
 }
 

@@ -68,7 +68,7 @@ func (b *Backup) LearnFromNeighbours(remarks io.Writer) error {
 					"If they are wanted, run the command again with that as --since.\n", path)
 			}
 		} else if other != nil {
-			b.Learn(other.Lists, other.Finished)
+			b.learnFromLater(other)
 		}
 		if hasMore(known, b.Erased) {
 			fmt.Fprintf(remarks, "%s has further erasures, which the restore repeats.\n", path)

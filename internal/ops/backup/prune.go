@@ -46,12 +46,19 @@ func (r Retention) oldest(points []Point, now time.Time) int {
 	ages := agesOf(points)
 	for i := len(points) - 1; i > 0; i-- {
 		p, earlier := points[i], points[i-1]
-		// An erasure that the earlier point lacks cannot have come before that began.
-		if ages[i] >= r.Keep || p.Erasures != earlier.Erasures && now.Sub(earlier.Began) >= r.EraseWithin {
+		if ages[i] >= r.Keep || p.Erasures != earlier.Erasures && now.Sub(erasedBetween(earlier, p)) >= r.EraseWithin {
 			return i
 		}
 	}
 	return 0
+}
+
+// erasedBetween returns a time before which no erasure was made that a point has and an earlier one lacks.
+func erasedBetween(earlier, p Point) time.Time {
+	if p.Erasures == earlier.Erasures+1 && p.ErasedAt.After(earlier.Began) {
+		return p.ErasedAt
+	}
+	return earlier.Began
 }
 
 // agesOf returns how long before the last point each had finished. A gap that runs backwards, or is far longer than most others and than

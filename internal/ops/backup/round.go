@@ -14,6 +14,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -29,12 +30,13 @@ type round struct {
 	upload
 	parts []*os.File
 	marks []erasureMarks // of each part
+	heads []*headFinder  // likewise
 	files []listedFile
 
 	// known has the sizes of the last point's files. Its keys have no size.
-	known        map[listedFile]int64
-	lastMarks    erasureMarks
-	lastErasures uint64
+	known     map[listedFile]int64
+	last      *contents
+	lastPoint Point
 }
 
 // erasureMarks has, for every space, a text that changes whenever erased values leave it. The list of erasures would not do,
@@ -45,13 +47,18 @@ type erasureMarks struct {
 	ErasedFiles map[string]string `json:"erasedFiles,omitempty"`
 	// States is what release 0.2 writes and compares. It also changes with erasures that remove nothing.
 	States map[string]string `json:"marks"`
+	// IsErasing says that some space may still have values that are to be erased.
+	IsErasing bool `json:"isErasing,omitempty"`
 }
 
 func newErasureMarks() erasureMarks {
-	return erasureMarks{map[string]string{}, map[string]string{}, map[string]string{}}
+	return erasureMarks{Rewrites: map[string]string{}, ErasedFiles: map[string]string{}, States: map[string]string{}}
 }
 
-func (m erasureMarks) add(item command.Item) {
+func (m *erasureMarks) add(item command.Item) {
+	if _, isDue := erase.DueRows.Of(item); isDue {
+		m.IsErasing = true
+	}
 	extend := func(marks map[string]string, text string) {
 		marks[strings.Clone(item.Space)] = checksum([]byte(marks[item.Space] + text))
 	}
@@ -72,7 +79,7 @@ func (m erasureMarks) add(item command.Item) {
 }
 
 // erasedSince ignores new spaces, of which the earlier point has nothing.
-func (m erasureMarks) erasedSince(earlier erasureMarks) bool {
+func (m *erasureMarks) erasedSince(earlier erasureMarks) bool {
 	is, was := m.Rewrites, earlier.Rewrites
 	if was == nil {
 		is, was = m.States, earlier.States
@@ -103,6 +110,7 @@ func scratchFile() (*os.File, error) {
 
 func (r *round) run(ctx context.Context, client *admin.Client, info *model.BackupInfo) (*Manifest, error) {
 	r.parts, r.marks = make([]*os.File, info.Shards), make([]erasureMarks, info.Shards)
+	r.heads = make([]*headFinder, info.Shards)
 	for part := range r.parts {
 		file, err := scratchFile()
 		if err != nil {
@@ -116,7 +124,19 @@ func (r *round) run(ctx context.Context, client *admin.Client, info *model.Backu
 		return nil, err
 	}
 	c := contents{Manifest: *m, Parts: make([][]string, len(m.Parts)), Files: r.files, FileObjects: map[string]string{}, erasureMarks: newErasureMarks()}
+	c.Heads = heads{}
+	var forked []string
+	for _, finder := range r.heads {
+		maps.Copy(c.Heads, finder.found)
+		forked = append(forked, finder.forked...)
+	}
+	if err := c.checkContinues(r.last, forked); err != nil {
+		return nil, err
+	}
+	// A revocation is in no log, so old disks can lack one and nothing else.
+	c.Manifest.Add(Lists{Revoked: r.last.Manifest.Revoked})
 	for _, marks := range r.marks {
+		c.IsErasing = c.IsErasing || marks.IsErasing
 		maps.Copy(c.Rewrites, marks.Rewrites)
 		maps.Copy(c.ErasedFiles, marks.ErasedFiles)
 		maps.Copy(c.States, marks.States)
@@ -142,9 +162,9 @@ func (r *round) commit(ctx context.Context, c *contents) error {
 		return err
 	}
 	m := &c.Manifest
-	p := Point{Number: r.point, Began: m.Began, Finished: m.Finished, Erasures: r.lastErasures}
-	if c.erasedSince(r.lastMarks) {
-		p.Erasures++
+	p := Point{Number: r.point, Began: m.Began, Finished: m.Finished, Erasures: r.lastPoint.Erasures, ErasedAt: r.lastPoint.ErasedAt}
+	if c.erasedSince(r.last.erasureMarks) {
+		p.Erasures, p.ErasedAt = p.Erasures+1, c.firstErasureSince(r.last)
 	}
 	if p.Contents, err = r.split(ctx, bytes.NewReader(encoded)); err != nil {
 		return err
@@ -154,11 +174,25 @@ func (r *round) commit(ctx context.Context, c *contents) error {
 	return err
 }
 
+// firstErasureSince returns the time of the first erasure whose values an earlier point may have, or zero if that had begun already.
+func (c *contents) firstErasureSince(earlier *contents) time.Time {
+	later := model.Lacking(earlier.Manifest.Erased, c.Manifest.Erased)
+	if earlier.IsErasing || len(later) == 0 {
+		return time.Time{}
+	}
+	first := slices.MinFunc(later, func(a, b model.Erasure) int { return a.Time.Compare(b.Time) }).Time
+	if first.After(c.Manifest.Finished) { // the cluster's clock is ahead of the follower's
+		return c.Manifest.Finished
+	}
+	return first
+}
+
 func (r *round) takePart(part int, body io.Reader, each func(command.Item)) (Part, error) {
-	r.marks[part] = newErasureMarks()
+	r.marks[part], r.heads[part] = newErasureMarks(), newHeadFinder(r.last.Heads)
 	file := io.MultiWriter(io.NewOffsetWriter(r.parts[part], 0), progressWriter(r.archive.progress))
 	return inspect(io.TeeReader(body, file), func(item command.Item) {
 		r.marks[part].add(item)
+		r.heads[part].add(item)
 		each(item)
 	})
 }

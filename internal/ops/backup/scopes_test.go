@@ -162,3 +162,21 @@ func TestAnOldDiskUndoesNoNarrowingOfScopes(t *testing.T) {
 		d.shows("Pump")
 	}
 }
+
+// Release 0.4 noted no change of scopes.
+func TestASealedStoreIsGivenTheScopesThatItLacks(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	old := withWideScopes(t, "--files", store)
+	monday := old.backUpAlone()
+	noted := filesIn(store + "/lists")
+	old.publish(narrowScopes)
+	for path := range filesIn(store + "/lists") {
+		if _, isEarlier := noted[path]; !isEarlier && filepath.Base(path) != "since.json" {
+			must.Do(t, os.Remove(path))
+		}
+	}
+	old.backUpAlone() // which confirms the store
+	must.Do(t, old.cluster.Kill())
+	old.restored(1, unconfirmed, monday, "--since", store).shows(unconfirmed)
+}

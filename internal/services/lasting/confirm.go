@@ -58,11 +58,12 @@ func (k *Keeper) noteConfirmed(at time.Time) time.Time {
 	return k.witness.Last
 }
 
-func (k *Keeper) lastConfirmed() time.Time { return k.noteConfirmed(time.Time{}) }
+// LastConfirmed returns the latest time at which the node knows the store to have been confirmed, or zero.
+func (k *Keeper) LastConfirmed() time.Time { return k.noteConfirmed(time.Time{}) }
 
 // shareConfirmed brings the node and the others that answer to the latest time that each pair has.
 func (k *Keeper) shareConfirmed(ctx context.Context) {
-	offer, _ := k.lastConfirmed().MarshalText() // it was read from such text, or from the clock
+	offer, _ := k.LastConfirmed().MarshalText() // it was read from such text, or from the clock
 	for _, answer := range k.callOthers(ctx, witnessMethod, offer) {
 		var theirs time.Time
 		if theirs.UnmarshalText(answer) == nil {
@@ -73,7 +74,7 @@ func (k *Keeper) shareConfirmed(ctx context.Context) {
 
 // checkAge returns an [errOldCopy] if the store is one.
 func (k *Keeper) checkAge(ctx context.Context) error {
-	known := k.lastConfirmed()
+	known := k.LastConfirmed()
 	if at, err := k.Files.Confirmed(ctx); err != nil || !at.Before(known) {
 		k.noteConfirmed(at)
 		return err
@@ -83,11 +84,11 @@ func (k *Keeper) checkAge(ctx context.Context) error {
 
 // confirm gives a store that has all the lists a later time than any so far.
 func (k *Keeper) confirm(ctx context.Context) error {
-	if !k.hasLastingStore() || k.Cluster.Require(confirmGate) != nil {
+	if k.Cluster.Require(confirmGate) != nil {
 		return nil
 	}
 	at := time.Now().UTC().Truncate(time.Millisecond)
-	if known := k.lastConfirmed(); !at.After(known) {
+	if known := k.LastConfirmed(); !at.After(known) {
 		at = known.Add(time.Millisecond)
 	}
 	if err := k.Files.Confirm(ctx, at); err != nil {

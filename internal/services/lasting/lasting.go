@@ -83,6 +83,9 @@ type item struct {
 	Damaged  uint64 `json:"damaged,omitempty"`
 	// Confirmed goes with Gathered, and is when the store had last been confirmed, in Unix milliseconds.
 	Confirmed int64 `json:"confirmed,omitempty"`
+	// Adopted is when the cluster last adopted a store that had only the cluster's own word for its lists, in Unix milliseconds.
+	// It lasts until a recovery has gathered the lists.
+	Adopted int64 `json:"adopted,omitempty"`
 }
 
 func (a item) hasTried(epoch uint64) bool { return a.Erased == epoch || a.Tried == epoch }
@@ -157,10 +160,10 @@ func (a item) with(b item) item {
 		a.Counted, a.Empty = b.Counted, b.Empty
 	}
 	if b.Gathered != 0 {
-		a.Confirmed = b.Confirmed
+		a.Confirmed, a.Adopted = b.Confirmed, 0
 	}
 	return item{
-		Counted: a.Counted, Empty: a.Empty, Confirmed: a.Confirmed,
+		Counted: a.Counted, Empty: a.Empty, Confirmed: a.Confirmed, Adopted: cmp.Or(b.Adopted, a.Adopted),
 		Orders: model.WithOrders(a.Orders, b.Orders...), Gathered: cmp.Or(b.Gathered, a.Gathered), Erased: cmp.Or(b.Erased, a.Erased),
 		Tried: cmp.Or(b.Tried, a.Tried), Failure: cmp.Or(b.Failure, a.Failure),
 		Unlisted: cmp.Or(b.Unlisted, a.Unlisted), Damaged: cmp.Or(b.Damaged, a.Damaged),

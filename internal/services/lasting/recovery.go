@@ -116,6 +116,9 @@ func (k *Keeper) gatherCopies(ctx context.Context, earlier item, epoch uint64) e
 	} else if k.shareConfirmed(ctx); !at.IsZero() {
 		done.Confirmed = at.UnixMilli()
 	}
+	if earlier.hasNewStore() {
+		done.Unlisted = epoch
+	}
 	all, err := k.noted(ctx, needsSeal)
 	if isDamage(err) {
 		k.Logger.Error("a note that may be a revocation is lost, so every token is revoked: delete it, and run `erase again` in case it was an erasure", "error", err)

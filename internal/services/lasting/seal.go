@@ -47,6 +47,9 @@ func (k *Keeper) Seal(ctx context.Context) error {
 	if !k.maySeal(ctx) {
 		return nil
 	} else if err := k.checkSeal(ctx); err == nil {
+		if err := k.NoteScopes(ctx); err != nil { // a node of release 0.4 may have published them, and noted nothing
+			return err
+		}
 		return k.confirm(ctx)
 	} else if errors.Is(err, errOldCopy) { // the disks may be old too, so only the operator can say that it is the best there is
 		k.Logger.Warn("a recovery cannot rely on the file store: mount the cluster's own, or run `shapeshift cluster adopt-files`", "error", err)

@@ -17,6 +17,14 @@ import (
 // adoptTimeout is how long the operator's request then waits for the directory, which may need a further command.
 const adoptTimeout = 5 * time.Second
 
+// newStoreTime is how long after an adoption a recovery does not rely on the store.
+const newStoreTime = 7 * 24 * time.Hour
+
+// hasNewStore reports whether the store was lately sealed from what these very disks knew. They may have been old copies by then.
+func (a item) hasNewStore() bool {
+	return a.Adopted != 0 && time.Since(time.UnixMilli(a.Adopted)) < newStoreTime
+}
+
 // Abandon orders an unsafe recovery.
 func (k *Keeper) Abandon(ctx context.Context, by *auth.Grant, in model.Abandon) error {
 	abandon := func() error { return k.Cluster.Abandon(ctx, in.Addresses) }
@@ -25,7 +33,8 @@ func (k *Keeper) Abandon(ctx context.Context, by *auth.Grant, in model.Abandon) 
 		defer cancel()
 		_ = k.Seal(sealing) // in case the cluster serves, and has only just begun or been upgraded
 	}
-	if in.KeepTokens || k.hasLastingStore() {
+	done, _ := k.progress(ctx) // a directory that cannot be read has failed since any adoption
+	if in.KeepTokens || k.hasLastingStore() && !done.hasNewStore() {
 		return abandon()
 	}
 	return k.revokingAll(ctx, by, abandon)
@@ -43,6 +52,11 @@ func (k *Keeper) AdoptStore(ctx context.Context, by *auth.Grant) (adopted model.
 		adopted.EndedWait = k.findStoreProblem(ctx, done, epoch) != nil
 	}
 	if !adopted.EndedWait {
+		if k.maySeal(ctx) && k.checkSeal(ctx) != nil {
+			if err := k.exchange(ctx, item{Adopted: time.Now().UnixMilli()}); err != nil {
+				return adopted, err
+			}
+		}
 		if err := k.Files.AdoptStore(ctx); err != nil || !k.maySeal(ctx) {
 			return adopted, err
 		}

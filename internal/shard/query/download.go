@@ -252,7 +252,7 @@ func (s *sender) finish() {
 	last := wire.Snapshot{Cursor: s.exact}
 	if s.exact == 0 {
 		last.Time = wire.BeforeFirstChange
-	} else if s.pull.Lone {
+	} else {
 		last.Time = s.view.TimeAt(s.exact)
 	}
 	s.add(&last)

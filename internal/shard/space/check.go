@@ -76,3 +76,24 @@ func checkPage(item command.Item) error {
 	}
 	return err
 }
+
+// IsLog reports whether an item of a backup is a part of a log.
+func IsLog(item command.Item) bool { return strings.HasPrefix(item.Key, logRows) }
+
+// TimeIn is [View.TimeAt] for such an item. It returns 0 unless the item holds the position.
+func TimeIn(item command.Item, position uint64) (time uint64) {
+	if position == 0 || item.Key < store.LogKey(position) {
+		return 0
+	}
+	var e command.Entry
+	for r := wire.NewReader(item.Value); r.More() && e.Last < position; {
+		e.Read(&r)
+	}
+	_ = wire.EachChange(e.Frame, func(c *wire.Change) error { // [Check] reports damage
+		if c.Position <= position && position <= c.Last() {
+			time = c.Time
+		}
+		return nil
+	})
+	return time
+}

@@ -33,6 +33,8 @@ type BackupInfo struct {
 	Revoked Revoked        `json:"revoked,omitempty"`
 	// FileStore is the path of the node's file store, if that is a directory.
 	FileStore string `json:"fileStore,omitempty"`
+	// Confirmed is when the file store was last confirmed, as far as the node knows. A store with an earlier time is an old copy.
+	Confirmed time.Time `json:"confirmed,omitzero"`
 	// LastSetAside is zero unless the cluster descends from a restore that set lost edits aside.
 	LastSetAside SetAside   `json:"lastSetAside,omitzero"`
 	Orders       []SetAside `json:"orders,omitempty"`
@@ -63,6 +65,8 @@ type Note struct {
 	CompleteSince time.Time `json:"completeSince,omitzero"`
 	// Sealed says that they also have all that the cluster knew of when this note was written.
 	Sealed bool `json:"sealed,omitempty"`
+	// Confirmed goes with CompleteSince, and is when the store was last confirmed. It is added as the note is read.
+	Confirmed time.Time `json:"confirmed,omitzero"`
 }
 
 // Notes are those that a file store holds.

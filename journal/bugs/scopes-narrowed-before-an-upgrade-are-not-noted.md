@@ -1,0 +1,13 @@
+# Scopes that were narrowed under release 0.4 were served again after a restore
+
+**Who found it.** An independent test of upgrades and restores, by a model.
+
+**How it showed.** Scopes were narrowed after a backup, under 0.4. The cluster was upgraded and later lost. The restore trusted its file store, and served the wide scopes.
+
+**Cause.** A change of scopes was noted in the store only as it was published, and the store had been sealed before the upgrade.
+
+**Fix.** Each confirmation of a sealed store notes the scopes first. A note is named by its hash, so it is stored once.
+
+**Test.** `TestASealedStoreIsGivenTheScopesThatItLacks` in `internal/ops/backup`.
+
+**Cost.** One small write a minute, in a cluster that has had scopes.
