@@ -104,4 +104,4 @@ The rest were under 90 ms. Under the promise check's overload it was 142 ms. The
       #58 cy-4 (sdk v1 draft, saw step 18): reword k13 = k175
       #66 di-4 (go v1 copy, saw step 21): add k182 to job1; puts k182<k14
 
-It resembles the cases in which a user's own retry reverses the neighbours of an addition, where the judge is wrong. We have not shown that, so the check stays in CI as it is. Two earlier runs of about 6,000 saves had passed.
+It resembles the cases in which a user's own retry reverses the neighbours of an addition, where the judge is wrong. [That has since been shown](bugs/judge-blames-a-retry-that-undoes-a-twin-reordering.md). Two earlier runs of about 6,000 saves had passed.

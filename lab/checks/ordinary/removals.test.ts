@@ -136,6 +136,33 @@ test("an item need not come between two that an unseen keep has reversed", () =>
   story("k2", "k3").finds("loss");
 });
 
+test("an item need not come between two that its author's own retry has openly put back", () => {
+  const plain = { plain: ["checks" as const] };
+  const swap = (item: string) => [
+    { ...onItem("reorder", item, "place", null), order: [["k3", "k2"]] as [string, string][] },
+  ];
+  const order: [string, string][] = [
+    ["k3", "k4"],
+    ["k4", "k2"],
+  ];
+  const rejected = [{ save: 1, code: "rule_refused", reason: "" }];
+  const story = (shown: string[], toAna: object) =>
+    new Story()
+      .save("ana", [status("k6", "close"), ...add("k5")], plain)
+      .save("bo", swap("k3"), plain)
+      .save("ana", swap("k2"), plain)
+      .sync("bo", list("k3", "k2"))
+      .sync("ana", {}, { rejected })
+      .save("ana", [...add("k4"), { ...onItem("add", "k4", "place", null), order }], plain)
+      .sync("ana", list("k3", "k4", "k2"))
+      .add({ type: "retry", user: "ana", save: 1 })
+      .sync("ana", { status: "k6", ...list(...shown, "k5") }, toAna);
+  const undone = told(conflict("bo", "ana", "checks"));
+  story(["k2", "k3", "k4"], undone).finds();
+  story(["k2", "k3", "k4"], {}).finds("loss");
+  story(["k3", "k2", "k4"], undone).finds("untold");
+});
+
 test("an addition may conflict with a reordering only if that has reversed its neighbours", () => {
   const story = (...order: [string, string][]) =>
     new Story()

@@ -50,11 +50,15 @@ export const removesUnshown = ({ verb, item, delivery }: Entry, photo: Entry) =>
 
 export const areUnaware = (a: Entry, b: Entry) => a.user !== b.user && !knew(a, b) && !knew(b, a);
 
+/** Reports whether an action put its item right after one, and right before another. */
+export function liesBetween({ item, order }: Action, first: string, last: string): boolean {
+  const wants = (a?: string, b?: string) => !!order?.some(([x, y]) => x === a && y === b);
+  return wants(first, item) && wants(item, last);
+}
+
 /** Reports whether an order has reversed the two items between which an action put its own. No place is between them then. */
 export function reversesNeighbours({ order }: Action, placed: Action): boolean {
-  const wants = (first?: string, second?: string) =>
-    placed.order?.some(([x, y]) => x === first && y === second);
-  return !!order?.some(([last, first]) => wants(first, placed.item) && wants(placed.item, last));
+  return !!order?.some(([last, first]) => liesBetween(placed, first, last));
 }
 
 export class Ledger {

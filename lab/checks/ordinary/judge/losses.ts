@@ -5,7 +5,13 @@ import { DISPATCHER, fact, YES, type Keep, type ShownConflict } from "../history
 import type { Kind } from "./findings.ts";
 import { hasHolder, isInSight } from "./keeps.ts";
 import { changesList, isApplied, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
-import { removesUnshown, reversesNeighbours, type Entry, type Ledger } from "./ledger.ts";
+import {
+  liesBetween,
+  removesUnshown,
+  reversesNeighbours,
+  type Entry,
+  type Ledger,
+} from "./ledger.ts";
 import type { Screen } from "./screen.ts";
 
 /** A conflict as one user has been shown it. */
@@ -342,6 +348,18 @@ export class Losses {
     return near.some((other) => mayBeApplied(other) && other.delivery.step > step);
   }
 
+  /** Reports whether the author of a placement has since undone the reordering that had made room for it, and was shown that conflict. */
+  private hasUndoneOpenly(entry: Entry, { user, order }: Entry, screen: Screen): boolean {
+    const undone = order!.filter(([a, b]) => screen.isBefore(b, a));
+    const isAbout = (notice: Notice) =>
+      notice.user === entry.user &&
+      notice.won === entry.user &&
+      notice.lost === user &&
+      notice.step > (this.lastShown.get(entry) ?? Infinity) &&
+      this.ledger.concerns(notice, entry);
+    return undone.some(([a, b]) => liesBetween(entry, a, b)) && this.notices.some(isAbout);
+  }
+
   /** An order is judged only while no reordering has met it unawares, and only among the items that have stayed. */
   private showsOrder(entry: Entry, screen: Screen): boolean | undefined {
     const hasStayed = (item: string) =>
@@ -356,6 +374,7 @@ export class Losses {
       (!knew(entry, other) ||
         other.delivery.hasFailed ||
         this.losses.has(other) ||
+        this.hasUndoneOpenly(entry, other, screen) ||
         (reversesNeighbours(other, entry) &&
           other.order!.every(([a, b]) => screen.isBefore(a, b))));
     // A `keep` that she had not seen reorders too, if it has reversed two of the items by which she placed hers.
