@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
 	{"internal/edge/ownership", "internal/edge/pieces", "internal/edge/polling", "internal/ops/admin", "internal/shard/command"},
-	{"internal/shard/scratch", "internal/shard/store"},
+	{"internal/ops/local/localtest", "internal/shard/scratch", "internal/shard/store"},
 	{"internal/shard/space"},
 	{"internal/shard/lead"},
 	{"internal/shard/aging", "internal/shard/seat"},

@@ -132,7 +132,7 @@ func newHousehold(t *testing.T, size int) *household {
 		seeds = append(seeds, fmt.Sprintf("node-%d:1", i))
 	}
 	for i := range size {
-		member := cluster.Config{Dir: filepath.Join(t.TempDir(), "node"), Shards: 2, Seeds: seeds, Dial: h.dial}
+		member := cluster.Config{Dir: filepath.Join(must.EvidenceDir(t), "node"), Logger: must.Logger(t), Shards: 2, Seeds: seeds, Dial: h.dial}
 		if size > 1 {
 			member.Advertise = seeds[i]
 		}

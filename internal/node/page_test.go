@@ -3,7 +3,6 @@ package node_test
 import (
 	"bytes"
 	"crypto/rand"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 )
 
 // These two spaces are on one shard. Only the first is large enough to have pages.
@@ -26,13 +26,7 @@ func withDamagedPage(t *testing.T, size int) *household {
 		must.Get(h.Publish(h.ctx, must.Get(admin.LoadFiles(migrations))...))
 		must.Get(h.Submit(h.ctx, smallSpace, creations("a", 1, rand.Text)))
 		must.Get(h.Submit(h.ctx, pagedSpace, creations("a", pagedRecords, func() string { return strings.Repeat(rand.Text(), 20) })))
-		h.eventually(func() error {
-			metrics := must.Get(h.Metrics(h.ctx))
-			if !strings.Contains(metrics, "\nshapeshift_fold_debt_edits 0\n") || strings.Contains(metrics, "\nshapeshift_history_bytes 0\n") {
-				return errors.New("the space has not been folded")
-			}
-			return nil
-		})
+		localtest.Quiesce(t, h.Client)
 	}))
 	h.stop(0)
 	dir := h.configs[0].Cluster.Dir

@@ -8,36 +8,27 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 )
 
-// The records are folded into one page. A fold may first take only some of them, so the deputy has the last page once its scratch
-// file is large enough for them all.
 func TestADeputyTakesOverWithoutUnpackingAPage(t *testing.T) {
 	t.Parallel()
 	s := start(t, local.Config{Nodes: 3, Shards: 1, Migrations: migrations})
 	s.await("a settled cluster", settled)
-	const records = 200
-	title := strings.Repeat("pump ", 100)
-	must.Get(s.Submit(s.ctx, crew, creations("ana", records, func() string { return title })))
+	must.Get(s.Submit(s.ctx, crew, creations("ana", 200, func() string { return strings.Repeat("pump ", 100) })))
+	localtest.Quiesce(t, s.Client)
 	var leader, deputy *local.Node
 	has := func(n *local.Node, what string) bool { return s.metric(n, "shapeshift_"+what+"_bytes") > 0 }
-	hasAll := func(n *local.Node) bool {
-		return s.metric(n, "shapeshift_scratch_bytes") >= float64(records*len(title))
+	for _, n := range s.local.Nodes {
+		if has(n, "scratch") && has(n, "marks") {
+			leader = n
+		} else if has(n, "scratch") && has(n, "standby") {
+			deputy = n
+		}
 	}
-	s.eventually(func() error {
-		leader, deputy = nil, nil
-		for _, n := range s.local.Nodes {
-			if hasAll(n) && has(n, "marks") {
-				leader = n
-			} else if hasAll(n) && has(n, "standby") {
-				deputy = n
-			}
-		}
-		if leader == nil || deputy == nil {
-			return errors.New("the leader or its deputy is cold")
-		}
-		return nil
-	})
+	if leader == nil || deputy == nil {
+		t.Fatal("the leader or its deputy is cold")
+	}
 	s.check(leader.Kill())
 	writers := 0
 	s.eventually(func() error {

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -82,12 +83,7 @@ func (f fixture) work(t *testing.T, n node) {
 	wantAll(t, "the office's verdicts", []lens.Code{
 		submit("update", "valve", fields{"photo": reference}), submit("delete", "deleted", nil), submit("update", "valve", fields{"title": "draft"}),
 	}, []lens.Code{"", "", lens.RuleRefused})
-	await(t, func() error {
-		if !strings.Contains(must.Get(n.api.Metrics(ctx)), "\nshapeshift_fold_debt_edits 0\n") {
-			return errors.New("the records are not yet in pages")
-		}
-		return nil
-	})
+	localtest.Quiesce(t, n.api)                                    // so that the records are in pages
 	must.Do(t, errors.Join(n.Stop(), n.Start(), n.WaitReady(ctx))) // so that all of that is in the store's tables
 	submit("update", "valve", fields{"city": "Hull"})
 	ana.launch(t, n.URL, nil)

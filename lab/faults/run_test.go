@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -15,26 +14,13 @@ func buildNode(t *testing.T) string {
 	return node
 }
 
-// keptOnFailure returns a directory for a run. A failure may never come again, and its logs and stacks are all that can explain it.
-func keptOnFailure(t *testing.T) string {
-	dir := must.Get(os.MkdirTemp("", t.Name()))
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log("its history, logs and disks are in", dir)
-		} else {
-			must.Do(t, os.RemoveAll(dir))
-		}
-	})
-	return dir
-}
-
 // One fault of each family. `make faults` has them all, and clock jumps, for which the standard
 // library must be built again.
 func TestShortRun(t *testing.T) {
 	node := buildNode(t)
 	kinds := []string{"kill-leader", "power-loss-all", "pause-leader", "partition-one-way",
 		"old-disk-worst-case", "empty-disk", "flipped-bits"}
-	result := Run(t.Context(), Config{Node: node, Dir: keptOnFailure(t), Seed: 1, Faults: len(kinds), Kinds: kinds, Rate: 1000})
+	result := Run(t.Context(), Config{Node: node, Dir: must.EvidenceDir(t), Seed: 1, Faults: len(kinds), Kinds: kinds, Rate: 1000})
 	t.Log(result)
 	if r := result.Report; !result.OK() || r.Edits == 0 || r.Rejected == 0 || r.Reads == 0 || r.Conflicts == 0 {
 		t.Fatal(r)
@@ -43,7 +29,7 @@ func TestShortRun(t *testing.T) {
 
 func TestRevertsUnderFaults(t *testing.T) {
 	kinds := []string{"kill-leader", "pause-leader", "power-loss-all"}
-	result := Run(t.Context(), Config{Node: buildNode(t), Dir: keptOnFailure(t), Seed: 1, Nodes: 3, Faults: len(kinds), Kinds: kinds, Rate: 100, Reverts: true})
+	result := Run(t.Context(), Config{Node: buildNode(t), Dir: must.EvidenceDir(t), Seed: 1, Nodes: 3, Faults: len(kinds), Kinds: kinds, Rate: 100, Reverts: true})
 	if t.Log(result); !result.OK() || result.Reverts == 0 {
 		t.Fail()
 	}
@@ -51,7 +37,7 @@ func TestRevertsUnderFaults(t *testing.T) {
 
 func TestPushesAcrossShardsUnderFaults(t *testing.T) {
 	kinds := []string{"kill-leader", "pause-leader", "power-loss-all"}
-	result := Run(t.Context(), Config{Node: buildNode(t), Dir: keptOnFailure(t), Seed: 1, Nodes: 3, Faults: len(kinds), Kinds: kinds, Rate: 1000, Spans: true, Splits: true})
+	result := Run(t.Context(), Config{Node: buildNode(t), Dir: must.EvidenceDir(t), Seed: 1, Nodes: 3, Faults: len(kinds), Kinds: kinds, Rate: 1000, Spans: true, Splits: true})
 	if t.Log(result); !result.OK() || result.Report.Edits == 0 {
 		t.Fail()
 	}

@@ -49,7 +49,7 @@ func TestNothingIsTakenForItsLookalike(t *testing.T) {
 
 // unpack returns a folder with what testdata/surroundings.sh has recorded.
 func unpack(t *testing.T) string {
-	dir := t.TempDir()
+	dir := must.EvidenceDir(t)
 	run(t, "tar", "-xf", "testdata/surroundings.tar.xz", "-C", dir)
 	return dir
 }

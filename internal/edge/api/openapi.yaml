@@ -1408,6 +1408,14 @@ paths:
         "200": { description: The profile., content: { application/octet-stream: {} } }
         default: *problem
 
+  /debug/due:
+    get:
+      operationId: getDueWork
+      summary: The background work that this node has yet to do, in words that may change, for the admin scope
+      responses:
+        "200": { description: The work., content: { application/json: { schema: { type: array, items: { type: string } } } } }
+        default: *problem
+
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPI

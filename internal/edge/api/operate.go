@@ -76,6 +76,14 @@ func (s *Server) abandonNodes(c *call) error {
 	return s.changeCluster(c, in, func(ctx context.Context) error { return s.Lasting.Abandon(ctx, c.grant, in) })
 }
 
+func (s *Server) due(c *call) error {
+	due, err := s.Due(c.ctx)
+	if err != nil {
+		return err
+	}
+	return c.reply(due)
+}
+
 func (s *Server) recoverCluster(c *call) error {
 	var in model.Recover
 	if err := c.decode(&in); err != nil {

@@ -89,7 +89,9 @@ type Config struct {
 	// TempDir is for temporary files. A container may have nowhere to write but its data directory.
 	TempDir string
 	// Ready returns nil once the node should be sent traffic.
-	Ready   func() error
+	Ready func() error
+	// Due names the background work that the node has yet to do.
+	Due     func(context.Context) ([]string, error)
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry
 }
@@ -170,6 +172,7 @@ func (s *Server) routes() []route {
 		{get, "/v1/openapi.yaml", anyone, s.openAPI},
 		{get, "/metrics", scraper, s.metrics()},
 		{get, "/debug/pprof/{profile}", operator, s.profile},
+		{get, "/debug/due", operator, s.formed(s.due)},
 
 		{get, "/v1/catalog", signedIn, s.formed(s.catalog)},
 		{post, "/v1/changes", signedIn, s.opened(s.events)},

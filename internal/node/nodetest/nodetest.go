@@ -37,7 +37,7 @@ func Start(t testing.TB, count int, adjust func(*node.Config)) []Node {
 	}
 	nodes := make([]Node, count)
 	for i, listener := range listeners {
-		nodes[i] = start(t, cluster.Config{Dir: t.TempDir(), Seeds: seeds, Listener: listener}, adjust)
+		nodes[i] = start(t, cluster.Config{Dir: must.EvidenceDir(t), Logger: must.Logger(t), Seeds: seeds, Listener: listener}, adjust)
 	}
 	for _, n := range nodes {
 		for deadline := time.Now().Add(startTimeout); n.Ready() != nil; time.Sleep(readyPoll) {

@@ -72,6 +72,9 @@ func planFleet(t testing.TB, founders int, base cluster.Config) *fleet {
 	for i := range founders {
 		f.base.Seeds = append(f.base.Seeds, address(i))
 	}
+	if base.Logger == nil {
+		f.base.Logger = must.Logger(t)
+	}
 	t.Cleanup(func() { f.crash(f.running()...) })
 	return f
 }

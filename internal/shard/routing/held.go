@@ -113,6 +113,23 @@ type dueSpaces struct {
 	Spaces   []string
 }
 
+// HeldDue returns the spaces that this node leads, and that hold an edit which is due under its catalog.
+func (c *Client) HeldDue(ctx context.Context) (names []string, _ error) {
+	for shard := range uint32(c.Count()) {
+		if !c.node.Leads(shard) {
+			continue
+		} else if err := c.inform(ctx, shard, c.Revision()); err != nil {
+			return nil, err
+		}
+		due, err := Ask(ctx, c, shard, readDue, struct{}{})
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, due.Spaces...)
+	}
+	return names, nil
+}
+
 // RetryHeld has the shards that this node leads decide their held edits again whenever those are due, until ctx ends.
 func (c *Client) RetryHeld(ctx context.Context, decider *decide.Decider, logger *slog.Logger) {
 	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none that was due

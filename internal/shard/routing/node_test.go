@@ -3,7 +3,6 @@ package routing_test
 import (
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -54,7 +53,7 @@ func startPatientNode(t *testing.T, patience time.Duration) *node {
 }
 
 func newNode(t *testing.T, patience time.Duration) *node {
-	dir, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	dir, logger := must.EvidenceDir(t), must.Logger(t)
 	store := must.Get(machine.Open(machine.Config{Dir: filepath.Join(dir, "state"), Reads: routing.Reads, Logger: logger, CacheBytes: 8 << 20, Uncontained: true, StagePatience: patience}))
 	n := &node{T: t, member: must.Get(cluster.Start(cluster.Config{Dir: dir, Format: cluster.DatedFormat, Shards: 4, Logger: logger}, store))}
 	n.leader = lead.New(lead.Config{Cluster: n.member, Replicas: store, MayBatch: func() bool { return !n.isGateShut }})

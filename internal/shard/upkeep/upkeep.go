@@ -219,6 +219,18 @@ func (u *Upkeep) take(reviewAfter time.Duration) (_ *spaceState, tail float64) {
 	return s, u.tailIntervals(s, stormFoldBytes) + u.shortage.lag
 }
 
+// Due returns the spaces that the node leads, and is working on or has yet to.
+func (u *Upkeep) Due() (names []string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, s := range u.spaces {
+		if s.busy || u.mayWorkOn(s) && (u.hasDebt(s) || u.trimIsDue(s)) {
+			names = append(names, s.name)
+		}
+	}
+	return names
+}
+
 func (u *Upkeep) mayWorkOn(s *spaceState) bool { return !s.layout.Quarantined && u.leads(s.shard) }
 
 // tend does what is due for a space that take has returned.

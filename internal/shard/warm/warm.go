@@ -51,6 +51,8 @@ type Warmer struct {
 	// then falls behind, and catches up in a lull. A full node could not carry another's shards promptly anyway.
 	IsFull func() bool
 
+	passing sync.Mutex // is held throughout a pass
+
 	mu     sync.Mutex
 	shards map[uint32]*shard
 	looked time.Time // when it last asked which those are
@@ -112,8 +114,32 @@ func (w *Warmer) Run(ctx context.Context, cluster Cluster) {
 	}
 }
 
-// Pass warms what has changed since the last pass, and reports whether the node is then warm. Only one may run at a time.
+// Due returns the shards that have a space which has changed since it was last warmed.
+func (w *Warmer) Due(cluster Cluster) []uint32 {
+	w.passing.Lock()
+	defer w.passing.Unlock()
+	led, next := cluster.Duties()
+	return slices.DeleteFunc(slices.Concat(led, next), func(id uint32) bool {
+		s, replica := w.shards[id], w.replica(id)
+		if s == nil || replica == nil || s.facts != replica.Facts() {
+			return false
+		}
+		names, _ := replica.SpacesSince(0)
+		return !slices.ContainsFunc(names, func(name string) bool { _, isStale := s.layoutOf(replica, name); return isStale })
+	})
+}
+
+// layoutOf returns a space's layout, which changes with each fold and with every 32 KB of the log, and whether that is yet to be warmed.
+func (s *shard) layoutOf(replica *space.Replica, name string) (_ string, isStale bool) {
+	header, err := replica.Shard.Header(name)
+	last, isKnown := s.layouts[name]
+	return header.Layout, err == nil && (!isKnown || last != header.Layout)
+}
+
+// Pass warms what has changed since the last pass, and reports whether the node is then warm.
 func (w *Warmer) Pass(ctx context.Context, cluster Cluster) (isWarm bool) {
+	w.passing.Lock()
+	defer w.passing.Unlock()
 	hadCaughtUp := cluster.Ready() == nil
 	led, next := cluster.Duties()
 	shards := w.keepOnly(slices.Concat(led, next), cluster)
@@ -213,9 +239,8 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 	}
 	names, _ := replica.SpacesSince(s.applied)
 	for _, name := range names {
-		// A layout changes with each fold, and with every 32 KB of the log.
-		header, err := replica.Shard.Header(name)
-		if last, isKnown := s.layouts[name]; err != nil || isKnown && last == header.Layout || replica.IsStaged(name) {
+		layout, isStale := s.layoutOf(replica, name)
+		if !isStale || replica.IsStaged(name) {
 			continue
 		} else if !isLed && w.mayFallBehind(s) {
 			if s.passes%sweepPasses == 0 {
@@ -225,7 +250,7 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 		} else if !goOn(0) {
 			return
 		}
-		s.layouts[name] = header.Layout
+		s.layouts[name] = layout
 		_ = replica.ReadSpace(name, func(r *space.Reader) error { // whoever needs the space will report that it cannot be read
 			v := r.Space(name)
 			switch {

@@ -12,20 +12,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 )
 
-const (
-	startTimeout = 2 * time.Minute
-	// logLines is how much of each node's log a failed test shows.
-	logLines = 40
-)
+const startTimeout = 2 * time.Minute
 
-// Start starts a cluster that ends with the test. Dir and Binary may be left empty.
+// Start starts a cluster that ends with the test. Its data and logs are kept if that fails. Dir and Binary may be left empty.
 func Start(t testing.TB, config local.Config) *local.Cluster {
 	t.Helper()
 	if config.Dir == "" {
-		config.Dir = t.TempDir()
+		config.Dir = must.EvidenceDir(t)
 	}
 	if config.Binary == "" {
 		config.Binary = Binary(t)
@@ -36,23 +33,15 @@ func Start(t testing.TB, config local.Config) *local.Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
+	for _, node := range cluster.Nodes {
+		must.ShowIfFailed(t, node.LogFile())
+	}
 	t.Cleanup(func() {
 		if err := cluster.Kill(); err != nil {
 			t.Error(err)
 		}
-		if t.Failed() {
-			showLogs(t, cluster)
-		}
 	})
 	return cluster
-}
-
-func showLogs(t testing.TB, cluster *local.Cluster) {
-	for _, node := range cluster.Nodes {
-		data, _ := os.ReadFile(node.LogFile())
-		lines := strings.SplitAfter(string(data), "\n")
-		t.Logf("%s:\n%s", node.Name, strings.Join(lines[max(0, len(lines)-logLines):], ""))
-	}
 }
 
 // Binary returns the path of the shapeshift binary: the one that SHAPESHIFT_BIN names, or else one
