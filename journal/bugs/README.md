@@ -1583,3 +1583,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [`adopt-files` before `cluster abandon` brought a revoked token back](old-disks-seal-the-store-that-they-adopt.md)
 - [A restore vouched for a file store that was older than its backup](restore-trusts-an-old-copy-of-the-store.md)
 - [Scopes that were narrowed under release 0.4 were served again after a restore](scopes-narrowed-before-an-upgrade-are-not-noted.md)
+- [A held edit stayed held after its rule had been mended](held-edit-is-judged-by-rules-that-were-mended.md)
+- [The check of crews called a user untold whose own retry had put two items back](judge-blames-a-retry-that-undoes-a-twin-reordering.md)
+- [The test of a warm deputy killed the leader between two folds](test-of-a-deputy-races-a-fold.md)

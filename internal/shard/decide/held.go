@@ -228,13 +228,13 @@ func Farewell(tx *lead.Tx, seats []lens.Key) (o Ordering) {
 	return o
 }
 
-// triedNow returns what a held edit's row is to say once it has been tried in vain.
-func triedNow(tx *lead.Tx, position uint64) uint64 {
+// triedNow returns what a held edit's row is to say once it has been tried in vain, at a revision which may be 0 for the shard's own.
+func triedNow(tx *lead.Tx, position, revision uint64) uint64 {
 	stored, _ := tx.Get(HeldRows, heldRow+space.Number(position))
 	if tried := new(wire.NewReader(stored)).Uint(); tried > noMoreTries {
 		return tried - 1
 	}
-	return tx.Facts().Revision()
+	return cmp.Or(revision, tx.Facts().Revision())
 }
 
 // holding remembers whether a space holds any edit.
@@ -337,6 +337,9 @@ func Held(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 // applies it. Any first ops are put before its own, as part of it. A catalog must have the edit's version.
 func (k *Kept) Again(space string, t *lens.Translator, release bool, first ...lens.Op) Run {
 	run := Run{Redo: &Redo{Position: k.Position, Epoch: k.Epoch, Held: release, Via: k.Via}}
+	if release {
+		run.Redo.Revision = t.Catalog().Revision()
+	}
 	run.Space, run.Writer, run.Seq, run.Version = space, k.Writer, k.Seq, k.Version
 	run.Fingerprint, run.Edits = t.Catalog().Version(k.Version).Fingerprint, wire.MakeEdits(k.Body)
 	var edit wire.Edit
@@ -396,7 +399,7 @@ func (w *work) redo(bodies wire.Edits) (outcome wire.Outcome) {
 func (w *work) updateKept(kept *Kept, e *edit) {
 	v := e.verdict
 	if lens.IsHold(v.Code, v.Reason) {
-		setWait(w.tx, kept.Position, triedNow(w.tx, kept.Position), e.missing)
+		setWait(w.tx, kept.Position, triedNow(w.tx, kept.Position, w.run.Redo.Revision), e.missing)
 	} else if kept.IsHeld() {
 		w.hasUnblocked = unhold(w.tx, kept) || w.hasUnblocked
 		w.standing.kept, kept.Claims = w.standing.kept-min(uint64(len(kept.Claims)), w.standing.kept), ""

@@ -54,6 +54,9 @@ type Redo struct {
 	Via string
 	// Decided is nil unless another space has decided it, and only the kept edit is left to bring up to date.
 	Decided *wire.Verdict
+	// Revision is that of the catalog when its release began. No shard with an older one judges it, and it counts as tried at no newer one.
+	// All the runs of a request have the same. It is 0 if the edit is not released, or a node of release 0.4 carries it.
+	Revision uint64
 }
 
 func (redo *Redo) append(b []byte) []byte {
@@ -62,7 +65,7 @@ func (redo *Redo) append(b []byte) []byte {
 }
 
 func (redo *Redo) read(r *wire.Reader) {
-	*redo = Redo{r.Uint(), r.Uint(), r.Bool(), r.Text(), readDecided(r)}
+	*redo = Redo{Position: r.Uint(), Epoch: r.Uint(), Held: r.Bool(), Via: r.Text(), Decided: readDecided(r)}
 }
 
 func appendDecided(b []byte, v *wire.Verdict) []byte {
@@ -193,14 +196,15 @@ type Visit struct {
 
 // These are the tags of later fields, which a node of release 0.2 ignores.
 const (
-	renumberedTag = 1 // [Visit.Renumbered]
-	newWriterTag  = 2 // [Visit.IsNewWriter]
-	lateTag       = 3 // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
-	backlogTag    = 7 // [Request.Backlog]
-	patientTag    = 8 // [Request.IsPatient]
-	movedTag      = 4 // [Request.Moved]
-	wholesTag     = 9 // [Run.Whole]
-	inheritedTag  = 1 // [Reply.IsInherited]
+	renumberedTag = 1  // [Visit.Renumbered]
+	newWriterTag  = 2  // [Visit.IsNewWriter]
+	lateTag       = 3  // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
+	backlogTag    = 7  // [Request.Backlog]
+	patientTag    = 8  // [Request.IsPatient]
+	movedTag      = 4  // [Request.Moved]
+	wholesTag     = 9  // [Run.Whole]
+	revisionTag   = 10 // [Redo.Revision]
+	inheritedTag  = 1  // [Reply.IsInherited]
 )
 
 // appendFlag appends an empty later field if a flag is set.
@@ -229,6 +233,9 @@ func (q *Request) Encode() []byte {
 	}
 	if q.Backlog > 0 {
 		b = wire.AppendString(wire.AppendUint(b, backlogTag), wire.Freeze(wire.AppendUint(nil, q.Backlog)))
+	}
+	if len(q.Runs) > 0 && q.Runs[0].Redo != nil {
+		b = wire.AppendString(wire.AppendUint(b, revisionTag), wire.Freeze(wire.AppendUint(nil, q.Runs[0].Redo.Revision)))
 	}
 	b = appendFlag(b, patientTag, q.IsPatient)
 	return appendMoved(appendLate(appendWholes(b, q.Runs), q.Runs), &q.Moved)
@@ -268,6 +275,12 @@ func (q *Request) decode(encoded []byte) error {
 			q.Visit.IsNewWriter = true
 		case tag == backlogTag:
 			q.Backlog = new(wire.NewReader(field)).Uint32()
+		case tag == revisionTag:
+			for _, run := range q.Runs {
+				if run.Redo != nil {
+					run.Redo.Revision = new(wire.NewReader(field)).Uint()
+				}
+			}
 		case tag == patientTag:
 			q.IsPatient = true
 		case tag == movedTag:
@@ -285,7 +298,7 @@ type Stop uint32
 // The reasons to stop.
 const (
 	NotStopped  Stop = iota
-	Behind           // the shard has not heard of the edit's version
+	Behind           // the shard has not heard of the edit's version, or of the rules for which it is released
 	Retired          // the app's version is retired
 	Spent            // the subject has no room for another rejected edit, or has sent twice its daily quota
 	Elsewhere        // some record of the edit has its seat in another space: see [Reply.Search]

@@ -136,7 +136,7 @@ func (w *work) decideRun(run *Run, bodies wire.Edits) wire.Outcome {
 func (w *work) admits(run *Run) bool {
 	w.run = run
 	switch catalog := w.tx.Translator().Catalog(); {
-	case catalog.Version(run.Version) == nil:
+	case catalog.Version(run.Version) == nil, run.Redo != nil && catalog.Revision() < run.Redo.Revision:
 		w.reply.Stop = Behind
 	case catalog.Retired(w.request.AppVersion):
 		w.reply.Stop = Retired

@@ -227,7 +227,7 @@ func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 		return err
 	}
 	if k.rest = slices.Clone(k.rest); run.Redo != nil {
-		k.rest[0].Redo = &decide.Redo{Position: run.Redo.Position, Held: run.Redo.Held, Decided: verdict}
+		k.rest[0].Redo = &decide.Redo{Position: run.Redo.Position, Held: run.Redo.Held, Decided: verdict, Revision: run.Redo.Revision}
 	} else {
 		k.rest[0].Drafts = slices.Clone(k.rest[0].Drafts)
 		k.rest[0].Drafts[0].Decided = verdict

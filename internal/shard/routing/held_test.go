@@ -8,11 +8,14 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const (
@@ -181,4 +184,38 @@ func TestOnlyAnEditToTheRecordItselfHoldsUpItsMove(t *testing.T) {
 	n.expect(ana.push(ana.edit(update("j", `"risk": 0`))), "rule_undecided@c")
 	_, err := n.Move(n.Context(), routing.Move{From: c, To: a, Record: n.key("j"), Seen: math.MaxUint32}, nil)
 	n.expect(strings.Contains(fmt.Sprint(err), "while a rule holds an edit"), true)
+}
+
+// withMovedHeldJob returns a node on which space a holds an edit to a job that is now on another shard.
+func withMovedHeldJob(t *testing.T) (_ *node, _ *tablet, there string) {
+	n, ana := withJobs(t)
+	n.rules(broken)
+	n.expect(ana.push(ana.edit(update("j", `"risk": 0`))), "rule_undecided")
+	for i := 0; there == "" || n.Of(there) == n.Of(a); i++ {
+		there = fmt.Sprint("far", i, ":crew")
+	}
+	n.moveHeldJob("j", a, there)
+	return n, ana, there
+}
+
+func TestAHeldEditIsNotJudgedByAShardThatHasYetToHearOfTheMend(t *testing.T) {
+	n, _, there := withMovedHeldJob(t)
+	catalog := n.Translator().Catalog()
+	entry, _, err := migration.Rules(catalog, "rules.yaml", []byte("{version: 1, rules: ["+mended+"]}"))
+	must.Do(t, err)
+	n.Offer(must.Get(lens.New(must.Get(catalog.Apply(entry)))))
+	must.Get(n.member.Propose(n.Context(), n.Of(a), must.Get(command.CatalogEntry(entry))))
+	n.release()
+	n.expect(n.field(there, "j", "risk"), "0")
+}
+
+func TestAHeldEditIsTriedAgainIfItsRuleIsMendedDuringATry(t *testing.T) {
+	n, ana, there := withMovedHeldJob(t)
+	kept := n.kept(a)[0]
+	run := kept.Again(a, n.Translator(), true)
+	run.Redo.Decided = &wire.Verdict{Seq: kept.Seq, Count: 1, Code: kept.Code, Reason: kept.Reason, Space: there}
+	n.rules(mended)
+	ana.submit(run)
+	n.release()
+	n.expect(n.field(there, "j", "risk"), "0")
 }
