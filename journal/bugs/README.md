@@ -1586,3 +1586,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A held edit stayed held after its rule had been mended](held-edit-is-judged-by-rules-that-were-mended.md)
 - [The check of crews called a user untold whose own retry had put two items back](judge-blames-a-retry-that-undoes-a-twin-reordering.md)
 - [The test of a warm deputy killed the leader between two folds](test-of-a-deputy-races-a-fold.md)
+- [A node with a full disk went on taking revoked tokens](full-disk-keeps-an-old-list-of-revocations.md)
+- [A late edit wrote to another group's record under the permission of an edit with the same number](late-edit-borrows-the-permission-of-another.md)
+- [A publication was confirmed although only half of the nodes had stored it](publication-confirmed-by-half-of-the-nodes.md)
+- [A node that returned while the directory was down went on taking a revoked token](returning-node-misses-a-revocation.md)

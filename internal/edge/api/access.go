@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -111,13 +112,16 @@ func (s *Server) revoke(c *call) error {
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
 	cutoff, err := s.Revocations.Revoke(ctx, in.Subject)
-	if err != nil {
+	if cutoff.IsZero() {
+		return err
+	}
+	// One that is not confirmed may be in force, so a restore must hear of it too.
+	noting, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), operatorWaits*s.Wait)
+	defer cancel()
+	if err := cmp.Or(err, s.Files.Note(noting, model.Lists{Revoked: model.Revoked{in.Subject: cutoff.Unix()}})); err != nil {
 		return err
 	}
 	s.Logger.Info("an operator revoked tokens", "subject", in.Subject, "by", c.grant.Subject)
-	if err := s.Files.Note(ctx, model.Lists{Revoked: model.Revoked{in.Subject: cutoff.Unix()}}); err != nil {
-		return err
-	}
 	return c.reply(model.Revocation{Subject: in.Subject, IssuedThrough: cutoff.UTC()})
 }
 

@@ -78,7 +78,9 @@ func (s *Server) evolve(ctx context.Context, by string, command command) (change
 		}
 		return entry, changed, nil
 	})
-	if changed && err == nil {
+	if !changed && err == nil { // this may repeat a command that failed because too few nodes had stored its entry
+		err = s.Cluster.SpreadLists(ctx)
+	} else if err == nil {
 		s.Logger.Info("the catalog has changed",
 			"revision", entry.Revision, "kind", entry.Kind, "version", entry.Number, "by", by)
 	}

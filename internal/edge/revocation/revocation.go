@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -34,6 +36,8 @@ const (
 
 	pollEvery   = time.Second
 	pollTimeout = 2 * time.Second
+	// savePoll is how often a node looks whether its copy lacks anything that it has read.
+	savePoll = 200 * time.Millisecond
 	// learnedPoll is how often a request looks whether the list has been read.
 	learnedPoll = 10 * time.Millisecond
 	// adminsWait is for how long after its start a node has admins wait for that.
@@ -55,11 +59,17 @@ type List struct {
 	epoch  uint64 // in which items were read; the list may be shorter in the next
 	items  uint64
 	listed auth.Cutoffs // what those items have
+
+	// saving orders the writes of the copy. It is not mu, so that a disk which hangs does not keep the node from reading the list.
+	saving    sync.Mutex
+	isUnsaved atomic.Bool
+	notice    rate.Sometimes
 }
 
 // Open returns the list as the node last knew it. It needs [List.Learn] and [List.Run].
 func Open(node *cluster.Node, dir string, logger *slog.Logger) *List {
 	l := &List{node: node, path: filepath.Join(dir, fileName), logger: logger, opened: time.Now(), listed: auth.Cutoffs{}}
+	l.notice.Interval = time.Minute
 	known, err := Stored(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the copy of the revocations cannot be read, and will be fetched again", "error", err)
@@ -88,6 +98,7 @@ func (l *List) Learn(ctx context.Context, epoch uint64) error {
 // Recall reads what the directory's list has gained, without waiting for the next poll.
 func (l *List) Recall(ctx context.Context) error {
 	_, err := l.read(ctx, l.node.Recall)
+	l.save()
 	return err
 }
 
@@ -99,6 +110,14 @@ func (l *List) IsLearned() bool {
 
 // Run keeps the list level with the directory's until ctx ends.
 func (l *List) Run(ctx context.Context) {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saver.Go(func() {
+		for pause.For(ctx, savePoll) {
+			l.save()
+		}
+		l.save()
+	})
 	var given uint64
 	for pause.For(ctx, pollEvery) {
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -152,7 +171,23 @@ func (v informed) Verify(ctx context.Context, token string) (*auth.Grant, error)
 }
 
 // refresh returns the length of the directory's list.
-func (l *List) refresh(ctx context.Context) (uint64, error) { return l.read(ctx, l.node.List) }
+func (l *List) refresh(ctx context.Context) (uint64, error) {
+	defer l.save()
+	return l.read(ctx, l.node.List)
+}
+
+// save brings the copy up to date. What it fails to write it tries again the next time.
+func (l *List) save() {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	if !l.isUnsaved.Swap(false) {
+		return
+	}
+	if err := WriteCopy(l.path, l.All()); err != nil {
+		l.isUnsaved.Store(true)
+		l.notice.Do(func() { l.logger.Warn("the copy of the revocations cannot be written", "error", err) })
+	}
+}
 
 // read takes in the items that list gives, and returns how many the node has had in all.
 func (l *List) read(ctx context.Context, list func(context.Context, string, uint64) ([][]byte, error)) (uint64, error) {
@@ -174,14 +209,13 @@ func (l *List) read(ctx context.Context, list func(context.Context, string, uint
 	l.Add(more)
 	maps.Copy(l.listed, more)
 	l.items += uint64(len(items))
-	if err := WriteCopy(l.path, l.All()); err != nil {
-		l.logger.Warn("the copy of the revocations cannot be written", "error", err)
-	}
+	l.isUnsaved.Store(true)
 	return l.items, nil
 }
 
 // Revoke takes back every token that has been issued to a subject so far. A token says when it was issued
 // only to the second, so Revoke returns once that second is over, and any token issued afterwards is good.
+// If it fails and returns a cutoff, that may be in force all the same.
 func (l *List) Revoke(ctx context.Context, subject string) (cutoff time.Time, err error) {
 	for err = cluster.ErrConflict; errors.Is(err, cluster.ErrConflict); {
 		var length uint64

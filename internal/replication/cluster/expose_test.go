@@ -45,3 +45,9 @@ func (n *Node) UpdateMirror(ctx context.Context) error {
 	_, err := n.answerUpdateMirror(ctx, struct{}{})
 	return err
 }
+
+// IsOrphaned reports whether the node's mirror answers for the directory.
+func (n *Node) IsOrphaned() bool {
+	_, ok := n.standIn()
+	return ok
+}

@@ -26,7 +26,7 @@ func (n *Node) Append(ctx context.Context, list string, after uint64, item []byt
 	if err := n.commandDirectory(ctx, directory.Command{List: list, After: after, Item: item}); err != nil {
 		return err
 	}
-	return n.spreadLists(ctx)
+	return n.SpreadLists(ctx)
 }
 
 // List returns a named list's items but the first after. It is linearizable.

@@ -20,6 +20,7 @@ type disk struct {
 	lost     atomic.Pointer[string] // the next read under this path meets a lost sector
 	syncTime atomic.Int64           // of the log, as a time.Duration
 	hang     sync.RWMutex           // syncs of the log wait while it is locked
+	noRoom   sync.RWMutex           // writes of the mirror wait while it is locked, as on a node's full disk
 }
 
 func newDisk(memory *vfs.MemFS) *disk {
@@ -28,6 +29,10 @@ func newDisk(memory *vfs.MemFS) *disk {
 		reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
 		if lost := d.lost.Load(); reads && lost != nil && strings.HasPrefix(op.Path, *lost) && d.lost.CompareAndSwap(lost, nil) {
 			return syscall.EIO
+		}
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "LISTS") {
+			d.noRoom.RLock()
+			defer d.noRoom.RUnlock()
 		}
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if !syncs || !strings.HasSuffix(op.Path, ".log") {

@@ -28,6 +28,8 @@ import (
 //     It is sent to every node, so it is nearly always in all.
 //  3. A node that has started, and cannot read the directory, takes the longest mirror that it can find. It must hear from so
 //     many holders that two of them are in any majority, so that one old disk hides nothing.
+//  4. For as long as a node cannot read the directory, it asks the others for a longer mirror than its own.
+//  5. A node acts on what it has heard at once. Only its answer under rule 2 waits for its disk, which may be full.
 //
 // journal/serving-without-the-directory.md has the designs that lost.
 
@@ -75,39 +77,76 @@ func (m mirror) extended(tails map[string][][]byte) mirror {
 
 // mirroring is a node's mirror, and how far that can be trusted.
 type mirroring struct {
-	asked signal // for a read of the directory
+	asked    signal // for a read of the directory
+	unstored signal // for a write of the file
 	// nextRead is closed once the disk has the result of a read that has yet to begin.
 	nextRead atomic.Pointer[chan struct{}]
-	storing  sync.Mutex // orders the writes of the file
 
-	mu     sync.Mutex
-	stored mirror
+	mu    sync.Mutex
+	known mirror // the file may lag behind it
 	// vouched is the epoch in which this process has found the mirror to lack nothing, by the directory or by rule 3.
 	vouched uint64
 	// isOrphaned says that a read of the directory is overdue.
 	isOrphaned bool
 	changed    chan struct{} // closed when any of those next changes
+	// awaited are the former values of nextRead whose results known has, and the file may lack.
+	awaited []chan struct{}
+}
+
+// A mirrorRead is one read of the directory's lists.
+type mirrorRead struct {
+	// answered is closed once the node has its result, and stored once the disk has.
+	answered, stored chan struct{}
 }
 
 func (m *mirroring) init() {
-	m.asked, m.changed = newSignal(), make(chan struct{})
+	m.asked, m.unstored, m.changed = newSignal(), newSignal(), make(chan struct{})
 	m.nextRead.Store(new(make(chan struct{})))
 }
 
-func (m *mirroring) get() (stored mirror, vouched uint64) {
+func (m *mirroring) get() (known mirror, vouched uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.stored, m.vouched
+	return m.known, m.vouched
 }
 
-func (m *mirroring) set(stored mirror, vouched uint64, isOrphaned bool) {
+// takeAnswer ends a read with the directory's lists. Unless isWhole, they extend a mirror that a peer's may since have replaced.
+func (m *mirroring) takeAnswer(read mirrorRead, next mirror, isWhole bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if stored.size() != m.stored.size() || vouched != m.vouched || isOrphaned != m.isOrphaned {
+	if !isWhole && m.vouched == next.Epoch && m.known.size() > next.size() {
+		next = m.known
+	}
+	m.awaited = append(m.awaited, read.stored)
+	m.vouch(next, false)
+	close(read.answered)
+}
+
+// takeStandIn has a mirror stand in for a read, unless the directory has answered that meanwhile.
+func (m *mirroring) takeStandIn(read mirrorRead, next mirror) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !isClosed(read.answered) {
+		m.vouch(next, true)
+	}
+}
+
+// vouch replaces the mirror with one that lacks nothing. The caller holds m.mu.
+func (m *mirroring) vouch(next mirror, isOrphaned bool) {
+	if next.size() != m.known.size() || next.Epoch != m.vouched || isOrphaned != m.isOrphaned {
 		close(m.changed)
 		m.changed = make(chan struct{})
 	}
-	m.stored, m.vouched, m.isOrphaned = stored, vouched, isOrphaned
+	m.known, m.vouched, m.isOrphaned = next, next.Epoch, isOrphaned
+	m.unstored.raise()
+}
+
+// takeUnstored returns the mirror, and the channels to close once the disk has it.
+func (m *mirroring) takeUnstored() (known mirror, awaited []chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	awaited, m.awaited = m.awaited, nil
+	return m.known, awaited
 }
 
 // ListsChanged returns a channel that is closed when the node next hears of a new item in any list. It may miss some for seconds.
@@ -121,12 +160,14 @@ func (n *Node) ListsChanged() <-chan struct{} {
 func (n *Node) standIn() (mirror, bool) {
 	n.mirror.mu.Lock()
 	defer n.mirror.mu.Unlock()
-	return n.mirror.stored, n.mirror.isOrphaned && n.mirror.vouched == n.Identity().Epoch
+	return n.mirror.known, n.mirror.isOrphaned && n.mirror.vouched == n.Identity().Epoch
 }
 
 // Recall is [Node.List] for a caller that must get on while the directory is down. The answer then has every item that was appended
 // before this process began, and those of which it has heard since.
 func (n *Node) Recall(ctx context.Context, list string, after uint64) ([][]byte, error) {
+	overdue := time.AfterFunc(mirrorPatience, n.mirror.asked.raise) // or the mirror would stand in only after its next interval
+	defer overdue.Stop()
 	for {
 		changed := n.ListsChanged()
 		if m, ok := n.standIn(); ok {
@@ -152,7 +193,7 @@ func (n *Node) Recall(ctx context.Context, list string, after uint64) ([][]byte,
 // hasMirrors is false with one replica, where no disk may be old, and the directory waits for no other node.
 func (n *Node) hasMirrors() bool { return n.Require(mirrorGate) == nil && n.Identity().Replicas > 1 }
 
-// loadMirror reads the mirror's file. One that is damaged is as good as none.
+// loadMirror reads the mirror's file. One that is damaged is as good as none. It comes before anything else uses the mirror.
 func (n *Node) loadMirror() {
 	var content []byte
 	file, err := n.config.FS.Open(n.config.path(mirrorFile))
@@ -162,26 +203,36 @@ func (n *Node) loadMirror() {
 	}
 	var stored mirror
 	if line, _, _ := bytes.Cut(content, []byte("\n")); bytes.Equal(content, sealed(line)) && json.Unmarshal(line, &stored) == nil {
-		n.mirror.set(stored, 0, false)
+		n.mirror.known = stored
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("the mirror of the directory's lists cannot be read, and will be fetched again", "error", err)
 	}
 }
 
-// storeMirror replaces the mirror with one that lacks nothing. The caller holds the lock for storing.
-func (n *Node) storeMirror(next mirror, isOrphaned bool) error {
-	if last, _ := n.mirror.get(); !next.equal(last) {
-		line, err := json.Marshal(next)
-		if err == nil {
-			err = writeFile(n.config.FS, n.config.path(mirrorFile), sealed(line))
+// storeMirrors keeps the file level with the mirror. It is given what the file has.
+func (n *Node) storeMirrors(stored mirror) {
+	for {
+		select {
+		case <-n.mirror.unstored:
+		case <-n.ctx.Done():
+			return
 		}
-		if err != nil {
-			n.fail(fmt.Errorf("the mirror of the directory's lists: %w", err))
-			return err
+		next, awaited := n.mirror.takeUnstored()
+		if !next.equal(stored) {
+			line, err := json.Marshal(next)
+			if err == nil {
+				err = writeFile(n.config.FS, n.config.path(mirrorFile), sealed(line))
+			}
+			if err != nil {
+				n.fail(fmt.Errorf("the mirror of the directory's lists: %w", err))
+				return
+			}
+		}
+		stored = next
+		for _, done := range awaited {
+			close(done)
 		}
 	}
-	n.mirror.set(next, next.Epoch, isOrphaned)
-	return nil
 }
 
 func (m mirror) equal(other mirror) bool {
@@ -196,10 +247,12 @@ func (n *Node) keepMirror() {
 			return
 		}
 	}
+	loaded, _ := n.mirror.get()
+	n.workers.Go(func() { n.storeMirrors(loaded) })
 	// A directory that starts cold first listens for a newer map.
 	patience := replica.ListeningTicks*replica.TickInterval + mirrorPatience
 	for live := true; live; live = pause.Until(n.ctx, mirrorInterval, n.mirror.asked) {
-		read := *n.mirror.nextRead.Swap(new(make(chan struct{})))
+		read := mirrorRead{answered: make(chan struct{}), stored: *n.mirror.nextRead.Swap(new(make(chan struct{})))}
 		wait := patience
 		n.workers.Go(func() { n.watchRead(read, wait) })
 		for n.updateMirror(read) != nil && pause.For(n.ctx, mirrorRetry) {
@@ -208,9 +261,9 @@ func (n *Node) keepMirror() {
 	}
 }
 
-// updateMirror brings the mirror level with the directory, however long that is down, and then closes read.
+// updateMirror brings the mirror level with the directory, however long that is down.
 // The first read of each process and epoch takes nothing on trust.
-func (n *Node) updateMirror(read chan struct{}) error {
+func (n *Node) updateMirror(read mirrorRead) error {
 	epoch := n.Identity().Epoch
 	base, vouched := n.mirror.get()
 	if vouched != epoch {
@@ -224,12 +277,7 @@ func (n *Node) updateMirror(read chan struct{}) error {
 	} else if answer.Whole {
 		base.Lists = nil
 	}
-	n.mirror.storing.Lock()
-	defer n.mirror.storing.Unlock()
-	if err := n.storeMirror(base.extended(answer.Tails), false); err != nil {
-		return err
-	}
-	close(read)
+	n.mirror.takeAnswer(read, base.extended(answer.Tails), answer.Whole)
 	return nil
 }
 
@@ -245,23 +293,42 @@ func (n *Node) answerUpdateMirror(ctx context.Context, _ struct{}) (struct{}, er
 	}
 }
 
-// watchRead lets the mirror stand in if a read of the directory takes too long, as soon as rule 3 allows that.
-func (n *Node) watchRead(read chan struct{}, patience time.Duration) {
-	for ; pause.Until(n.ctx, patience, read) && !isClosed(read); patience = mirrorRetry {
+// watchRead lets the mirror stand in if a read of the directory takes too long, as soon as rule 3 allows that, and then applies rule 4.
+func (n *Node) watchRead(read mirrorRead, patience time.Duration) {
+	for pause.Until(n.ctx, patience, read.answered) && !isClosed(read.answered) {
 		longest, vouched := n.mirror.get()
 		if vouched != n.Identity().Epoch {
 			var ok bool
 			if longest, ok = n.gatherMirrors(); !ok {
+				patience = mirrorRetry
 				continue
 			}
 			n.logger.Warn("the directory does not answer, so the node serves on the nodes' mirrors of its lists")
 		}
-		n.mirror.storing.Lock()
-		if !isClosed(read) && n.ctx.Err() == nil {
-			_ = n.storeMirror(longest, true) // a failure stops the node
-		}
-		n.mirror.storing.Unlock()
+		n.mirror.takeStandIn(read, longest)
+		n.mirror.takeStandIn(read, n.longestMirror(longest))
+		patience = mirrorPatience
 	}
+}
+
+// longestMirror returns the longest of a mirror and those of its epoch that other nodes offer promptly. Lists only grow, so it needs no quorum.
+func (n *Node) longestMirror(own mirror) mirror {
+	prompt, cancel := context.WithTimeout(n.ctx, mirrorPatience)
+	defer cancel()
+	best, size := "", own.size()
+	for addr, s := range callAll[mirrorSummary](prompt, n.peers, n.addresses(), methodMirrorSummary, struct{}{}) {
+		if s.Epoch == own.Epoch && s.Size > size {
+			best, size = addr, s.Size
+		}
+	}
+	if best == "" {
+		return own
+	}
+	theirs, err := callJSON[mirror](n.ctx, n.peers, best, methodMirror, struct{}{})
+	if err != nil || theirs.Epoch != own.Epoch || theirs.size() < size {
+		return own
+	}
+	return theirs
 }
 
 // A mirrorSummary says what a node's mirror has.
@@ -271,13 +338,13 @@ type mirrorSummary struct {
 }
 
 func (n *Node) answerMirrorSummary(context.Context, struct{}) (mirrorSummary, error) {
-	stored, _ := n.mirror.get()
-	return mirrorSummary{stored.Epoch, n.layout.Load().Revision, stored.size()}, nil
+	known, _ := n.mirror.get()
+	return mirrorSummary{known.Epoch, n.layout.Load().Revision, known.size()}, nil
 }
 
 func (n *Node) answerMirror(context.Context, struct{}) (mirror, error) {
-	stored, _ := n.mirror.get()
-	return stored, nil
+	known, _ := n.mirror.get()
+	return known, nil
 }
 
 // gatherMirrors applies rule 3.
@@ -312,8 +379,8 @@ func (n *Node) gatherMirrors() (longest mirror, ok bool) {
 
 func majority(of int) int { return of/2 + 1 }
 
-// spreadLists has every node update its mirror, and waits as rule 2 says.
-func (n *Node) spreadLists(ctx context.Context) error {
+// SpreadLists has every node update its mirror, and waits as rule 2 says. It finishes a [Node.Append] that failed after the directory had its item.
+func (n *Node) SpreadLists(ctx context.Context) error {
 	for n.hasMirrors() {
 		addrs, holders := n.addresses(), n.layout.Load().Holders()
 		counts := make(chan bool, len(addrs))

@@ -2,6 +2,8 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -76,5 +78,54 @@ func TestAShardsVotersAreTooFewToAnswerForTheDirectory(t *testing.T) {
 	defer cancel()
 	if items, err := via.Recall(ctx, "list", 0); err == nil {
 		t.Errorf("three mirrors of six have given %q", items)
+	}
+}
+
+// appendWithout cuts a node off until its mirror stands in, and appends an item.
+func (f *fleet) appendWithout(absent, via int) {
+	f.wires.isolate(address(absent), true)
+	f.eventually(func() error {
+		if !f.node(absent).IsOrphaned() {
+			return errors.New("the node still waits for the directory")
+		}
+		return nil
+	})
+	must.Do(f.t, f.node(via).Append(f.context(), "list", 1, []byte("second")))
+}
+
+func (f *fleet) awaitRecall(i, want int) {
+	f.eventually(func() error {
+		if items, err := f.node(i).Recall(f.context(), "list", 0); len(items) != want {
+			return fmt.Errorf("node %d recalls %q, with the error %v", i, items, err)
+		}
+		return nil
+	})
+}
+
+func TestANodeThatReturnsWhileTheDirectoryIsDownLearnsFromItsPeers(t *testing.T) {
+	f := spreadFleet(t)
+	members, others := f.directoryRoles()
+	f.appendWithout(others[0], members[0])
+	f.crash(members...)
+	f.wires.isolate(address(others[0]), false)
+	f.awaitRecall(others[0], 2)
+}
+
+func TestANodeWithAFullDiskActsOnItemsThatItCannotStore(t *testing.T) {
+	f := spreadFleet(t)
+	members, others := f.directoryRoles()
+	full := others[0]
+	f.disks[full].noRoom.Lock()
+	defer f.disks[full].noRoom.Unlock()
+	f.appendWithout(full, members[0])
+	f.wires.isolate(address(full), false)
+	f.awaitRecall(full, 2)
+	must.Do(t, f.node(members[0]).Append(f.context(), "list", 2, []byte("third")))
+	f.awaitRecall(full, 3)
+
+	ctx, cancel := context.WithTimeout(f.context(), time.Second)
+	defer cancel()
+	if f.node(full).UpdateMirror(ctx) == nil {
+		t.Error("the node says that it has stored them")
 	}
 }

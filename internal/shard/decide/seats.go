@@ -112,7 +112,7 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	}
 	first, _ := w.anchor()
 	anchor := w.seatOf(first)
-	if visit != nil && (!anchor.IsHere() || anchor.Stay != visit.Stay) {
+	if visit != nil && (!anchor.IsHere() || anchor.Stay != visit.Stay || !w.isCoveredBy(visit)) {
 		return nil, Moving
 	}
 	if anchor.Stay != 0 || w.isGuest() { // any other seat has never had a guest of this space's writers
@@ -153,6 +153,26 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	}
 	e.isOvertaken = e.isOvertaken || visit != nil && visit.Overtaken
 	return w.objection(e, isApart), NotStopped
+}
+
+// isCoveredBy reports whether a visit's carrier has looked for every record that the edit writes. Its permission is for those alone.
+// A part of a torn edit is made by the carrier, and a program's ops by the leader, from the records that the visit names.
+func (w *work) isCoveredBy(visit *Visit) bool {
+	if visit.IsPart || len(w.run.Drafts) > 0 {
+		return true
+	}
+	isNamed := make(map[lens.Key]bool, len(visit.Named))
+	for _, a := range visit.Named {
+		isNamed[a.Key] = true
+	}
+	for i := range w.edit.Ops {
+		for a := range writtenBy(&w.edit.Ops[i]) {
+			if !isNamed[a.Key] {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {

@@ -262,7 +262,8 @@ func TestAVisitWaitsIfItsSeatHasMovedSinceItWasFound(t *testing.T) {
 	run.Space = "south:crew"
 	r.Do(crew, func(tx *lead.Tx) { seat.Put(tx, r.key("j"), seat.Seat{Home: run.Space, Stay: 9}) })
 	visit := func(stay uint64) string {
-		return verdicts(r.send(decide.Request{Caller: ana.Caller, Runs: []decide.Run{run}, Visit: &decide.Visit{Space: crew, Stay: stay, Allowed: true}}))
+		found := decide.Visit{Space: crew, Stay: stay, Allowed: true, Named: []lens.Address{{Key: r.key("j"), Home: run.Space}}}
+		return verdicts(r.send(decide.Request{Caller: ana.Caller, Runs: []decide.Run{run}, Visit: &found}))
 	}
 	r.expect([]string{visit(5), visit(9)}, []string{stopped(decide.Moving), "1"})
 }

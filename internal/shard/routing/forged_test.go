@@ -1,6 +1,8 @@
 package routing_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -8,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -75,4 +78,37 @@ func TestMalformedOpsBesideAnErasedRecordAreRejectedAgainForAnAdmin(t *testing.T
 		n.expect(v.Code != "" || err != nil, true)
 	}
 	n.expect([]string{ana.push(ana.edit(update("k", `"count": 1`))), n.field(a, "k", "risk")}, []string{"ok", "<nil>"})
+}
+
+// trespassing returns a late edit to j, which has moved, that also writes a record of that space's own.
+func trespassing(t *testing.T) (*node, *tablet, *pending.Edit) {
+	n, ana := withJobs(t)
+	office := n.tablet("office", b)
+	n.expect(office.push(office.edit(create("invoice", `"count": 100`))), "ok")
+	forged := ana.edit(update("j", `"risk": 1`), update("k", `"count": 99999`))
+	forged.Ops[1].ID, forged.Ops[1].Home = "invoice", b
+	n.moveJob("j", a, b)
+	return n, ana, forged
+}
+
+func TestAnEditCannotBorrowThePermissionOfAnotherWithItsNumber(t *testing.T) {
+	n, ana, forged := trespassing(t)
+	twin := ana.edit(update("j", `"risk": 2`))
+	twin.Seq = forged.Seq
+	s := ana.Submission
+	s.Runs = []routing.Run{ana.run(forged), ana.run(twin)}
+	_, err := n.SubmitInTurns(s, func(_ string, _ bool, work func(context.Context) error) error { return work(n.Context()) })
+	n.expect([]any{errors.Is(err, routing.ErrBadRun), n.field(b, "invoice", "count")}, []any{true, "100"})
+}
+
+func TestALeaderAppliesAVisitOnlyToTheRecordsThatItNames(t *testing.T) {
+	n, ana, forged := trespassing(t)
+	job := lens.Address{Key: n.key("j"), Home: a}
+	found := must.Get(n.Locate(n.Context(), nil, a, job))[0]
+	request := decide.Request{
+		Caller: decide.Caller{Subject: ana.Subject, Author: ana.Author}, AppVersion: 1, Runs: []routing.Run{ana.run(forged)},
+		Visit: &decide.Visit{Space: b, Stay: found.Stay, Allowed: true, Named: []lens.Address{job}},
+	}
+	reply := must.Get(decide.DecodeReply(must.Get(n.leader.Call(n.Context(), n.Of(b), decide.Method, request.Encode()))))
+	n.expect([]any{reply.Stop, n.field(b, "invoice", "count")}, []any{decide.Moving, "100"})
 }

@@ -24,9 +24,12 @@ var errStillMoving = errors.New("a record is moving to another space")
 // records that have moved or are moving. It then mostly waits, and perhaps for other shards.
 type Turn func(space string, isLate bool, work func(context.Context) error) error
 
-// SubmitInTurns is [Client.Submit] with no deadline for the whole. A submission may need any number of commits, and a run is answered
+// SubmitInTurns is [Client.Submit] for a device's push, with no deadline for the whole. A submission may need any number of commits, and a run is answered
 // only whole, so no deadline would do for every one. Most take one turn.
 func (c *Client) SubmitInTurns(s Submission, turn Turn) ([]wire.Outcome, error) {
+	if err := checkNumbers(s.Runs); err != nil {
+		return nil, err
+	}
 	k := carrier{Client: c, Submission: &s, rest: s.Runs}
 	err := k.takeTurn(turn, func() bool { return false })
 	began, unhindered := time.Now(), time.Now()

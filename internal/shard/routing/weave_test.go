@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -8,7 +9,7 @@ import (
 )
 
 func TestAWeaveKeepsItsPackedRunsOnlyIfEachNumberHasOneBody(t *testing.T) {
-	for second, wantWholes := range map[uint64]int{3: 2, 2: 0} {
+	weaveFrom := func(second uint64) carrier {
 		weave := wire.Weave{Stretches: []wire.Stretch{{Run: 0, Count: 1}, {Run: 1, Count: 2}, {Run: 0, Count: 1}}}
 		for _, seq := range []uint64{1, second} {
 			weave.Runs = append(weave.Runs, wire.Run{Space: "north:crew", Writer: 1, Seq: seq, Edits: wire.MakeEdits("a", "b")})
@@ -17,14 +18,18 @@ func TestAWeaveKeepsItsPackedRunsOnlyIfEachNumberHasOneBody(t *testing.T) {
 		for _, head := range weave.Heads() {
 			k.rest = append(k.rest, Run{Run: head})
 		}
-		must.Do(t, k.unweave())
-		wholes := 0
-		for _, run := range k.rest {
-			wholes += min(run.Whole.Count, 1)
-		}
-		if wholes != wantWholes {
-			t.Errorf("with a second run from number %d, %d stretches begin a whole one", second, wholes)
-		}
+		return k
+	}
+	if err := checkNumbers(weaveFrom(2).rest); !errors.Is(err, ErrBadRun) {
+		t.Errorf("a weave whose runs share a number gives %v", err)
+	}
+	k, wholes := weaveFrom(3), 0
+	must.Do(t, errors.Join(checkNumbers(k.rest), k.unweave()))
+	for _, run := range k.rest {
+		wholes += min(run.Whole.Count, 1)
+	}
+	if wholes != 2 {
+		t.Errorf("%d stretches begin a whole run", wholes)
 	}
 }
 
