@@ -1590,3 +1590,16 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A late edit wrote to another group's record under the permission of an edit with the same number](late-edit-borrows-the-permission-of-another.md)
 - [A publication was confirmed although only half of the nodes had stored it](publication-confirmed-by-half-of-the-nodes.md)
 - [A node that returned while the directory was down went on taking a revoked token](returning-node-misses-a-revocation.md)
+- [A removal through a convert takes hidden values with it](a-convert-takes-hidden-values.md)
+- [A figure that is typed over a wrongly shown sum drops the loose items](a-figure-over-a-wrong-sum-drops-the-remainder.md)
+- [To correct a map's key destroys a newer version's items](a-map-key-takes-hidden-items.md)
+- [A program saves a wrong lens's figure, and nobody is told](a-program-saves-a-wrong-view-untold.md)
+- [A relaunch voids a write to a field that follows a formula](a-relaunch-voids-a-write-over-a-formula.md)
+- [A removed entry takes records that a filter hid](a-removed-entry-takes-filtered-records.md)
+- [A write to a part silently undoes a merge of the whole](a-write-to-a-part-undoes-a-merge.md)
+- [One addition wipes an array that could not be translated](an-addition-wipes-an-untranslated-array.md)
+- [An amendment drops what was written to computed rows](an-amendment-drops-what-was-written-to-rows.md)
+- [An amendment takes back removals, and corrupts figures that nobody typed](an-amendment-undoes-acknowledged-changes.md)
+- [An old app's text brings back a deleted row](an-old-app-brings-back-a-deleted-row.md)
+- [Expiry changes the base of an import whose write was merged](expiry-changes-the-base-of-a-merged-import.md)
+- [The author of a removed photo is not the one who is told](the-wrong-author-is-told-of-a-hidden-value.md)

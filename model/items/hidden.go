@@ -38,7 +38,7 @@ func HoldsObjects(t schema.Type) bool {
 }
 
 // PutBack compares a value that is written whole, before and after a write. It returns the latter with those of the removed members
-// and items that [Hides] reports, and whether there are any. An array that has lost one comes back as it was.
+// and items that [Hides] reports, and with the fields that only it had, and whether there are any. An array that has lost one comes back as it was.
 func PutBack(t schema.Type, before, implied, after any) (_ any, hasLost bool) {
 	if t.Kind == schema.Array {
 		if losesItem(t, list(before), list(implied), list(after)) {
@@ -50,7 +50,7 @@ func PutBack(t schema.Type, before, implied, after any) (_ any, hasLost bool) {
 	back := map[string]any{}
 	for name, member := range members {
 		shown, next := Field(implied, name), Field(after, name)
-		if t.Kind == schema.Map && next == nil && Hides(member, shown) {
+		if next == nil && (t.Kind == schema.Map || shown == nil) && Hides(member, shown) {
 			back[name] = member
 		} else if inner, isLost := PutBack(TypeAt(t, name), member, shown, next); isLost {
 			back[name] = inner

@@ -51,6 +51,12 @@ func (sh *Shape) conceals(s *Slot) bool {
 	return !sh.shows(s.ID) && s.condition == nil && !s.IsMemory()
 }
 
+// Shows reports whether a version shows a slot as a field.
+func (t *Translator) Shows(version uint32, s *Slot) bool {
+	sh := t.Shape(version, s.Def.Table)
+	return sh != nil && sh.shows(s.ID)
+}
+
 // ShowsAsList reports whether a version shows the records of a table as the entries of a list.
 func (t *Translator) ShowsAsList(version uint32, table schema.Slot) bool {
 	sh := t.Shape(version, table)
@@ -69,6 +75,12 @@ func (t *Translator) MayHideInEntries(version uint32, table schema.Slot) bool {
 func (t *Translator) ShowsEachRecord(version uint32, table schema.Slot) bool {
 	sh := t.Shape(version, table)
 	return sh != nil && (sh.List == nil || sh.List.Form != schema.AsFirst)
+}
+
+// ShowsRecord is [Translator.ShowsEachRecord] for one record, which a filter or a partition may also keep out of the version.
+func (t *Translator) ShowsRecord(version uint32, table schema.Slot, of Subject) bool {
+	sh := t.Shape(version, table)
+	return t.ShowsEachRecord(version, table) && (t.Meets(sh, of) || slices.ContainsFunc(sh.Siblings, func(side *Shape) bool { return t.Meets(side, of) }))
 }
 
 // Unshown returns the slots in which some cells have a value that does not follow from those on show in a version, which has their table.

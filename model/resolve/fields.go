@@ -38,6 +38,10 @@ type compiledField struct {
 	items *array.Field
 	// packs says that its items stay encoded while a write is resolved.
 	packs bool
+	// families has, by index, the family of items that each slot is in, or nil.
+	families []*array.Family
+	// conceals says, by index, that a write to the slot may destroy what its author cannot see.
+	conceals []bool
 	// goesByWriter says that its merge settings may be others for another version's write.
 	goesByWriter bool
 }
@@ -129,6 +133,7 @@ func (res *Resolver) compile(key fieldKey) *compiledField {
 	f.Graph = field.NewGraph(slots, lenses)
 	f.items = array.Compile(res.t.Catalog(), f.slots, key.era.head, key.era.latest)
 	f.packs = f.items != nil && f.items.CanPack() && !res.opensItems
+	f.findConcealing()
 	return f
 }
 
@@ -261,7 +266,7 @@ func (f *compiledField) has(slot schema.Slot) bool {
 
 func (f *compiledField) kind(index int) Kind {
 	switch {
-	case f.IsDelicate(index) || f.sides != nil || f.items != nil: // a change may be waiting for an item that a write adds
+	case f.IsDelicate(index) || f.sides != nil || f.items != nil || f != deletedField && f.conceals[index]: // a change may be waiting for an item that a write adds
 		return Delicate
 	case f.Merges(index):
 		return Merging

@@ -244,7 +244,7 @@ func (e *eraser) writes(writes []lens.Write) []lens.Write {
 
 func (e *eraser) entry(entry *entry) {
 	n := decodeNote(entry.note)
-	n.writes, n.starts, n.items = e.writes(n.writes), e.sets(n.starts), e.itemNote(n.items)
+	n.writes, n.starts, n.bases, n.items = e.writes(n.writes), e.sets(n.starts), e.sets(n.bases), e.itemNote(n.items)
 	entry.note, entry.effect.Cells = n.encode(), e.cells(entry.effect.Cells)
 	if op := entry.op; op != nil {
 		e.Op(op)

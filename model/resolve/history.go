@@ -345,7 +345,7 @@ func (r *Record) Sets(yield func(lens.Set) bool) {
 	for _, raw := range r.entries(0) {
 		e := raw.decode()
 		n := decodeNote(e.note)
-		sets := slices.Concat(n.starts, itemNoteSets(n.items))
+		sets := slices.Concat(n.starts, n.bases, itemNoteSets(n.items))
 		for _, c := range e.cellsAfter(nil) {
 			sets = slices.AppendSeq(sets, c.All)
 		}

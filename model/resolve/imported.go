@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // An upsert compares each row with what imports last wrote to its record, and so finds what the source has changed. That follows
@@ -15,9 +16,9 @@ import (
 // It has no stamp, and is the only one with a revision, which is really the position through which it has them.
 
 // Imported returns a record as the writes of imports alone would leave it, each as it was written, or nil if there were none.
-// isAll says that nobody else has written to it.
+// isAll says that it is the record as it stands: nobody else has written to it, and no write has been merged.
 func Imported(t *lens.Translator, table schema.Slot, r *Record) (imported *lens.Record, isAll bool) {
-	if r.Public() == nil || r.isAllImported() {
+	if r.Public() == nil || r.isAllImported() && r.standsAsWritten() {
 		return r.Public(), true
 	}
 	cells := r.importedCells(t, table, math.MaxUint64)
@@ -25,6 +26,20 @@ func Imported(t *lens.Translator, table schema.Slot, r *Record) (imported *lens.
 		return nil, false
 	}
 	return &lens.Record{Home: r.Home, Born: r.Born, FirstBorn: r.FirstBorn, Cells: cells}, false
+}
+
+// standsAsWritten reports whether no step of the record's history has logged other cells than its writes.
+func (r *Record) standsAsWritten() bool {
+	peek := peeks.Get().(*wire.Edit)
+	defer peeks.Put(peek)
+	for _, raw := range r.entries(0) {
+		if raw.kind() != stepEntry {
+			continue
+		} else if _, _, hasEffect := raw.peekAll(peek); hasEffect {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Record) isAllImported() bool {

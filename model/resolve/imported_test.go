@@ -17,8 +17,9 @@ func TestWhatImportsWroteOutlastsTheHistoryButNoErasure(t *testing.T) {
 }
 
 // In the first, an import's cell is merged with other values. In the second, a repair makes an array that is nested too deeply.
+// In the others, imports alone have written a record, and one of their writes was merged.
 func TestRareHistoriesOfImportsHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{5000021, 5000249} {
+	for _, seed := range []int{5000021, 5000249, 5000308, 6000465} {
 		if broken := try(&trial{seed: seed}, playImports); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}

@@ -27,7 +27,7 @@ func (j *valuesJudge) total(sum *fact) (total int) {
 		case j.lenient && now == e.typed && overdraws && j.isKept(e):
 		case j.lenient && now == e.typed && j.isSaidToStand(e):
 		case j.lenient && overdraws && j.isSaidToStand(e):
-			total = e.typed * e.unit
+			total = e.typed*e.unit + total%e.unit // finer units keep their remainder
 		default:
 			total += (e.typed - e.shown) * e.unit
 		}
@@ -50,11 +50,12 @@ func (j *valuesJudge) wonSides(e sumEntry) (sides []lens.Set) {
 // isKept reports whether an overdraft has no conflict. One whose difference is added must have one.
 func (j *valuesJudge) isKept(e sumEntry) bool { return len(j.wonSides(e)) == 0 }
 
-// isSaidToStand reports whether a conflict has an entry's figure, in any unit, as its winning side.
+// isSaidToStand reports whether a conflict has an entry's figure, in any unit, as its winning side. A finer unit may have a remainder too.
 func (j *valuesJudge) isSaidToStand(e sumEntry) bool {
 	return slices.ContainsFunc(j.wonSides(e), func(set lens.Set) bool {
 		name := j.server.Translator().NameWrite(&lens.Stamp{}, set).Field
-		return number(set.Value.Decode()) == e.typed*e.unit/j.fields[name].unit
+		unit := j.fields[name].unit
+		return number(set.Value.Decode())*unit/max(unit, e.unit) == e.typed*e.unit/max(unit, e.unit)
 	})
 }
 

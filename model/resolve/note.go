@@ -29,6 +29,18 @@ type note struct {
 	rejections []slotRejection
 	// misled are the writes whose bases a wrong function showed. After a repair, the history no longer tells that.
 	misled []schema.Slot
+	// bases are the right translations of the bases that a wrong function showed, by which their writes are corrected.
+	bases []lens.Set
+}
+
+// baseOf returns the right translation of the base of a write, if that is noted.
+func (n *note) baseOf(slot schema.Slot) (_ value.Raw, isNoted bool) {
+	for _, base := range n.bases {
+		if base.Slot == slot {
+			return base.Value, true
+		}
+	}
+	return "", false
 }
 
 type slotSide struct {
@@ -37,7 +49,10 @@ type slotSide struct {
 }
 
 func (n *note) encode() string {
-	if n.first.Position == 0 && len(n.misled)+len(n.rejections)+len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
+	// The later parts are left off from the end while they are empty, as they were before they had been added.
+	fromMisled := len(n.misled) + len(n.bases)
+	fromRejections := len(n.rejections) + fromMisled
+	if n.first.Position == 0 && fromRejections+len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
 		return ""
 	}
 	b := wire.AppendList(n.first.Append(nil), n.writes, func(w *lens.Write, b []byte) []byte {
@@ -46,10 +61,10 @@ func (n *note) encode() string {
 	b = wire.AppendList(wire.AppendList(b, n.starts, wire.AppendSet), n.sides, func(s *slotSide, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(b, s.slot), s.side)
 	})
-	if b = wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items); n.held.Position != 0 || len(n.rejections)+len(n.misled) > 0 {
+	if b = wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items); n.held.Position != 0 || fromRejections > 0 {
 		b = n.held.Append(b)
 	}
-	if len(n.rejections)+len(n.misled) > 0 {
+	if fromRejections > 0 {
 		b = wire.AppendList(b, n.rejections, func(r *slotRejection, b []byte) []byte {
 			if b = wire.AppendUint(wire.AppendUint(b, r.slot), r.kind); r.kind == field.Held {
 				b = wire.AppendList(b, r.held, wire.AppendOpKey)
@@ -57,8 +72,11 @@ func (n *note) encode() string {
 			return b
 		})
 	}
-	if len(n.misled) > 0 {
+	if fromMisled > 0 {
 		b = wire.AppendList(b, n.misled, appendSlot)
+	}
+	if len(n.bases) > 0 {
+		b = wire.AppendList(b, n.bases, wire.AppendSet)
 	}
 	return wire.Freeze(b)
 }
@@ -88,6 +106,9 @@ func decodeNote(s string) (n note) {
 	}
 	if in.More() {
 		n.misled = wire.ReadList(&in, readSlot)
+	}
+	if in.More() {
+		n.bases = wire.ReadList(&in, wire.ReadSet)
 	}
 	mustBeSound(in.Err()) // a later release may add to the end
 	return n

@@ -91,7 +91,7 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 				decider = res.at(max(e.revision, r.sound))
 			}
 			takeCheckpoint()
-			how.show(logged, e, steps)
+			how.show(logged, fresh.Cells, e, steps)
 			steps++
 			logged = res.t.Prune(key.Table, e.cellsAfter(logged))
 			buried = append(buried, decider.replay(key, fresh, e, how, isFoundAnew)...)
@@ -101,7 +101,7 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 		}
 	}
 	takeCheckpoint()
-	for _, c := range buried {
+	for _, c := range slices.Concat(buried, res.newItemConflicts(fresh, r)) {
 		if !slices.ContainsFunc(stays, func(open lens.Conflict) bool { return open.ID() == c.ID() }) {
 			stays = append(stays, c)
 		}
@@ -110,6 +110,14 @@ func (res *Resolver) replayAll(key lens.Key, r *Record, how *repairing) *Record 
 	res.keepSparedConflicts(fresh, r, how)
 	sortConflicts(fresh.Conflicts)
 	return fresh
+}
+
+// newItemConflicts returns the conflicts about the items of amended fields that a replay has opened, and that the record has never had.
+func (res *Resolver) newItemConflicts(fresh, r *Record) []lens.Conflict {
+	isAmended := func(set lens.Set) bool { return res.IsAmended(set.Slot, r.sound) }
+	return keeping(fresh.Conflicts, func(c *lens.Conflict) bool {
+		return isAboutItems(c.ID()) && slices.ContainsFunc(slices.Concat(c.Lost.Sets, c.Won.Sets), isAmended) && !r.indexed(r.last + 1).closed[c.ID()]
+	})
 }
 
 // sortConflicts puts some in the order in which they were opened. They are large, so it moves each only once.

@@ -182,12 +182,9 @@ func (s *step) play(f *compiledField, r *turns, trial *claims, last *lens.Write)
 // turnsAt returns the entries of the history that wrote to a field. It also returns a new step, with no claims, for each of them
 // and then for this step's op.
 func (s *step) turnsAt(f *compiledField) (entries []*entry, steps []*step) {
-	for _, raw := range s.record.entries(0) {
-		if raw.kind() != stepEntry {
-			continue
-		} else if e := raw.decode(); slices.ContainsFunc(e.written(), f.has) {
-			entries, steps = append(entries, e), append(steps, s.stepOf(s.key, nil, e))
-		}
+	entries = s.record.writesTo(f)
+	for _, e := range entries {
+		steps = append(steps, s.stepOf(s.key, nil, e))
 	}
 	own := &step{Resolver: s.Resolver, key: s.key, op: s.op, by: s.by, revision: s.revision, note: s.note}
 	own.note.blank = nil

@@ -3,13 +3,12 @@ package resolve
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// Nobody has seen what her version cannot show. Whoever removes an entry or a member may go on to paste it elsewhere, without its
+// Nobody has seen what her version cannot show. Whoever removes an entry may go on to paste it elsewhere, without its
 // hidden values, and nothing in either edit says so. So such a removal is always a conflict. Package array does the same for items.
 
 // removesEntry reports whether an op that has deleted a record of a table took it out of a list, at its user's wish.
@@ -19,13 +18,12 @@ func (res *Resolver) removesEntry(deleter *field.Actor, table schema.Slot) bool 
 
 // takenUnshown returns the work in a record that goes with the entry which the step removes, and that its version cannot show.
 func (s *step) takenUnshown(table schema.Slot, r *Record, below lens.Key) []slotWork {
-	isBelow := below != lens.Key{}
 	if s.record == nil || s.record.Deleted() || !s.removesEntry(s.by, s.key.Table) {
 		return nil
-	} else if !isBelow && !s.t.MayHideInEntries(s.by.Version, table) {
+	} else if below == (lens.Key{}) && !s.t.MayHideInEntries(s.by.Version, table) {
 		return nil
 	}
-	return s.unshownWork(s.by.Version, s.revision, table, s.claimsOf(table, r), isBelow)
+	return s.unshownWork(s.by.Version, table, s.claimsOf(table, r), below)
 }
 
 // returnsUnshown reports whether the present op, which a restore had lost, has work in a record that an entry's remover could not see.
@@ -39,14 +37,15 @@ func (d *decision) returnsUnshown(remover *field.Actor, entry, worked lens.Key) 
 		c = &claims{cells: s.preview().Cells, birth: d.by}
 	}
 	isOwn := func(work slotWork) bool { return work.by.Op == d.by.Op }
-	return slices.ContainsFunc(d.unshownWork(remover.Version, d.revision, worked.Table, c, worked != entry), isOwn)
+	return slices.ContainsFunc(s.unshownWork(remover.Version, worked.Table, c, relative(worked, entry)), isOwn)
 }
 
 // unshownWork returns the ops whose values in a record, which is a removed entry or is below one, the remover's version cannot show.
-// Each comes with a slot that holds them. The slot is 0 if that version cannot show the record at all.
-func (res *Resolver) unshownWork(version uint32, revision uint64, table schema.Slot, c *claims, isBelow bool) (found []slotWork) {
-	isInUse := func(s *lens.Slot) bool { return s.IsInUse(revision) }
-	if isBelow && !res.t.ShowsEachRecord(version, table) {
+// Each comes with a slot that holds them. The slot is 0 if that version cannot show the record at all. below is zero for the entry itself.
+func (s *step) unshownWork(version uint32, table schema.Slot, c *claims, below lens.Key) (found []slotWork) {
+	res := s.Resolver
+	isInUse := func(slot *lens.Slot) bool { return slot.IsInUse(s.revision) }
+	if below != (lens.Key{}) && !res.t.ShowsRecord(version, table, lens.Subject{ID: below.ID, Record: &lens.Record{Born: 1, Cells: c.cells}, Src: s.decision}) {
 		for _, by := range c.work {
 			if by.Version != version && slices.ContainsFunc(res.t.Slots(table), isInUse) {
 				found = append(found, slotWork{0, by})
@@ -88,42 +87,4 @@ func (res *Resolver) lastWriter(s *lens.Slot, version uint32, cells []lens.Cell)
 		}
 	}
 	return last
-}
-
-// mayHideInMembers reports whether a slot is written as one value, and has objects in which another form may have other fields.
-func mayHideInMembers(s *lens.Slot) bool {
-	return len(s.Field()) > 1 && !s.IsMemory() && items.HoldsObjects(s.Def.Type) && !items.IsCut(s.Def.Type)
-}
-
-// reportUnshownMembers reports a write that takes a field from one state to the next, if it removes members with values that its
-// slot cannot show. The lost side has the forms that bring those back.
-func (s *step) reportUnshownMembers(f *compiledField, w *lens.Write, now, next field.State) {
-	if s.writesFromNote() || s.by.IsRevert() || !slices.ContainsFunc(f.slots, mayHideInMembers) {
-		return
-	}
-	own := f.index(w.Slot)
-	implied, restored := f.Plain(f.Initial(), own, now[own].Value), next
-	c := lens.Conflict{Won: lens.Side{Stamp: s.by.Stamp}}
-	for i, form := range slices.Backward(f.slots) {
-		if !mayHideInMembers(form) || !s.isRead(f, form) {
-			continue
-		}
-		lost, hasLost := items.PutBack(form.Def.Type, now[i].Value, implied[i].Value, next[i].Value)
-		if hasLost && items.Hides(lost, restored[i].Value) {
-			restored = f.Plain(restored, i, lost)
-			c.Lost.Sets = append(c.Lost.Sets, lens.Set{Slot: form.ID, Value: encode(lost)})
-			c.Won.Sets = append(c.Won.Sets, lens.Set{Slot: form.ID, Value: encode(next[i].Value)})
-		}
-	}
-	if last := s.lastWriter(f.slots[own], s.by.Version, s.claims.cells); last != nil && len(c.Lost.Sets) > 0 {
-		c.Lost.Stamp = *last
-		s.report(c)
-	}
-}
-
-// isRead reports whether a form is in use, or a convert computes from it one that is.
-func (s *step) isRead(f *compiledField, form *lens.Slot) bool {
-	return form.IsInUse(s.revision) || slices.ContainsFunc(f.slots, func(other *lens.Slot) bool {
-		return other.IsInUse(s.revision) && !items.HoldsObjects(other.Def.Type)
-	})
 }

@@ -70,7 +70,6 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 	if own.book = result.Book; s.logged != nil {
 		return
 	}
-	s.reportUnshownMembers(f, w, now, result.Next)
 	if result.AsWritten {
 		s.addCell(f, w, &lens.Cell{Set: w.Set})
 	} else if len(result.Cell) > 0 {

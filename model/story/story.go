@@ -75,6 +75,7 @@ func (s story) tell(given []yaml.Node, lines []*yaml.Node) ([]Step, error) {
 		lines = slices.Insert(slices.Clone(lines), 0, &given[i])
 	}
 	for _, line := range lines {
+		line = cmp.Or(line.Alias, line)
 		phrase, arg := line.Value, &yaml.Node{}
 		if line.Kind == yaml.MappingNode && len(line.Content) == 2 {
 			phrase, arg = line.Content[0].Value, line.Content[1]

@@ -61,7 +61,9 @@ func (s *session) follow(f *Field, own *Family, written *lens.Slot, how sight) {
 		if h.Items == nil { // a logged cell has the ids that were matched, and not those that a device derives
 			is.Value = items.Derive(t, bare(t, is.Value))
 		}
+		removals := r.unseenRemovals()
 		after, _ := r.resolve(was.Value, r.match(was.Value, is.Value))
+		r.reportReturns(removals, after)
 		if w := s.book.wholes[r.slots[0].ID]; is.Untranslated {
 			s.book.setWhole(r.slots[0].ID, whole{s.By, written.ID, true})
 		} else if w.stands && !isSame {

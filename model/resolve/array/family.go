@@ -46,7 +46,7 @@ type forms []any
 func Compile(catalog *schema.Catalog, slots []*lens.Slot, head, latest uint32) *Field {
 	f := &Field{slots: slots}
 	for _, first := range f.slots {
-		if items.IsCut(first.Def.Type) && !first.IsMemory() && f.familyOf(first) == nil {
+		if items.IsCut(first.Def.Type) && !first.IsMemory() && f.FamilyOf(first) == nil {
 			family := f.compileFamily(first)
 			for _, s := range family.slots[:family.nForms] {
 				family.keys = append(family.keys, sync.OnceValue(func() items.Keys { return items.KeysAsOf(catalog, s.ID, latest) }))
@@ -69,7 +69,8 @@ func needsOpenItems(s *lens.Slot) bool {
 	return !items.CanPack(s.Def.Type) || slices.ContainsFunc(s.Route(), func(h *lens.Hop) bool { return !keepsIDs(h) })
 }
 
-func (f *Field) familyOf(s *lens.Slot) *Family {
+// FamilyOf returns the family that has a slot as a form, or nil.
+func (f *Field) FamilyOf(s *lens.Slot) *Family {
 	for _, family := range f.families {
 		if family.form(s.ID) >= 0 {
 			return family
@@ -79,7 +80,7 @@ func (f *Field) familyOf(s *lens.Slot) *Family {
 }
 
 // Has reports whether a write to a slot is cut by id. The other slots of the field hold what converts make of the items.
-func (f *Field) Has(s *lens.Slot) bool { return f.familyOf(s) != nil }
+func (f *Field) Has(s *lens.Slot) bool { return f.FamilyOf(s) != nil }
 
 func keepsIDs(h *lens.Hop) bool {
 	return h.Lens.Kind == schema.Alter || h.Items != nil && !h.Items.Wraps() && !h.Back.Items.Wraps()

@@ -81,7 +81,7 @@ func (f *Field) Share(scene *Scene, slot *lens.Slot, id string) Result {
 }
 
 func (f *Field) resolutionIn(scene *Scene, slot *lens.Slot) *resolution {
-	family := f.familyOf(slot)
+	family := f.FamilyOf(slot)
 	return scene.start().resolution(family, family.formsIn(scene.Now), family.form(slot.ID))
 }
 
@@ -94,7 +94,7 @@ func (r *resolution) unalias(id string) string {
 
 // Alias returns a book in which one id of an outermost item also stands for another.
 func (f *Field) Alias(book Book, slot *lens.Slot, alias, id string) Book {
-	r := (&Scene{Book: book}).start().resolution(f.familyOf(slot), nil, f.familyOf(slot).form(slot.ID))
+	r := (&Scene{Book: book}).start().resolution(f.FamilyOf(slot), nil, f.FamilyOf(slot).form(slot.ID))
 	r.noteAlias(path{{key: alias}}, id)
 	return r.book.Book
 }

@@ -99,7 +99,7 @@ func (r *resolution) isRead(form int) bool {
 func (r *resolution) reportUnshownMembers(st *site, after forms) {
 	for _, w := range st.writes {
 		if w.isOwn && st.ghost == nil && r.remembers && mayCut(r.by) && r.hasMembers(w) {
-			r.reportMembersOf(st, w.path, after)
+			r.reportMembersOf(st, w, after)
 		}
 	}
 }
@@ -116,7 +116,8 @@ func (r *resolution) hasMembersUnshownTo(later *claim, w fieldWrite, trial forms
 	return r.hasMembers(w) && form >= 0 && items.Hides(w.value, items.Field(r.at(r.alone(form, trial[form])[w.form], w.path), w.name))
 }
 
-func (r *resolution) reportMembersOf(st *site, p path, after forms) {
+func (r *resolution) reportMembersOf(st *site, w fieldWrite, after forms) {
+	p, own := w.path, holderType(r.typeOf(r.form), w.path).Of.Fields
 	implied := r.alone(r.form, r.spine(st.before[r.form], p))
 	for form, at := range r.pathsTo(p) {
 		if at == nil || !r.isRead(form) {
@@ -125,7 +126,8 @@ func (r *resolution) reportMembersOf(st *site, p path, after forms) {
 		was, shown, is := items.Open(r.at(st.before[form], at)), items.Open(r.at(implied[form], at)), items.Open(r.at(after[form], at))
 		for _, name := range keysOf(was) {
 			t := holderType(r.typeOf(form), at).Of.Fields[name]
-			if lost, hasLost := items.PutBack(t, was[name], shown[name], is[name]); hasLost && !items.IsCut(t) {
+			// A field that the author has cut into items has had each removal reported.
+			if lost, hasLost := items.PutBack(t, was[name], shown[name], is[name]); hasLost && !items.IsCut(own[name]) {
 				r.lose(r.lastWriter(form, at, name), r.by, form, at, map[string]any{name: lost}, map[string]any{name: is[name]})
 			}
 		}

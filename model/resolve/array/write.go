@@ -99,7 +99,7 @@ func (f *Field) Write(scene *Scene, w *Write) Result {
 	if scene.Wants == NoOtherForms && !f.packs {
 		panic(fmt.Sprintf("slot %d has a convert or nested items, so a write to it needs its other forms", w.Slot.ID))
 	}
-	s, family := scene.start(), f.familyOf(w.Slot)
+	s, family := scene.start(), f.FamilyOf(w.Slot)
 	defer s.end()
 	r := s.resolution(family, family.formsIn(s.Now), family.form(w.Slot.ID))
 	base := w.Base

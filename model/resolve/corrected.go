@@ -1,0 +1,189 @@
+package resolve
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A wrong lens shows the depths [12, 13, 14], and Ana removes the second. The right one gives [1.2, 1.3, 1.4], in which her base has no
+// item. So the lens that she had serves only to find what she changed. Her write is corrected to the one that makes the same change in
+// the right translation of her base, and that is resolved as any other. A change that cannot be placed in this way is a conflict.
+
+// corrected returns the write that the author would have made had no wrong lens shown her its base. isLost says that no state of the
+// field explains the base, or that the change has no place in the one that does.
+func (s *step) corrected(f *compiledField, w *lens.Write) (_ *lens.Write, isLost bool) {
+	if s.mayCorrect(f, w) {
+		s.note.bases = slices.DeleteFunc(s.note.bases, func(noted lens.Set) bool { return noted.Slot == w.Slot })
+		right, isFound := s.rightBase(f, w)
+		if !isFound {
+			return w, true
+		} else if right == w.Base.Apply(w.Value) {
+			return w, false
+		} else if _, ok := f.transplant(w, right); !ok {
+			return w, true
+		}
+		s.note.bases = append(s.note.bases, lens.Set{Slot: w.Slot, Value: right})
+	}
+	return f.asNoted(w, &s.note), false
+}
+
+// asNoted returns a write as its step's note corrects it.
+func (f *compiledField) asNoted(w *lens.Write, n *note) *lens.Write {
+	if right, isNoted := n.baseOf(w.Slot); isNoted {
+		if corrected, ok := f.transplant(w, right); ok {
+			return corrected
+		}
+	}
+	return w
+}
+
+// mayCorrect reports whether the step is to find out which lens showed the base of a write. Other steps go by their notes.
+func (s *step) mayCorrect(f *compiledField, w *lens.Write) bool {
+	if len(s.amendments) == 0 || s.record == nil || s.logged != nil || w.Base == "" || f.packs || !f.hasPieces(w.Slot) || s.writesFromNote() {
+		return false
+	} else if s.repair != nil {
+		return !s.repair.isFormer && s.IsAmended(w.Slot, s.repair.sound)
+	}
+	return s.IsAmended(w.Slot, 0)
+}
+
+// hasPieces reports whether a write to a slot may leave some of its base as it was: items, members, or words that merge.
+func (f *compiledField) hasPieces(slot schema.Slot) bool {
+	if f == deletedField {
+		return false
+	}
+	t := f.slots[f.index(slot)].Def.Type
+	return t.Of != nil || t.Kind == schema.JSON || f.Rule(f.index(slot)) == schema.MergeText
+}
+
+// rightBase returns what the present lenses show in the state of the field on which a write was made.
+func (s *step) rightBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound bool) {
+	base, own := w.Base.Apply(w.Value), f.index(w.Slot)
+	if f.count(s.claims.cells) == 0 || s.isFamiliar(f, own, base.Decode()) {
+		return base, true
+	}
+	rightIn := func(cells []lens.Cell) value.Raw { return encode(f.fold(cells)[own].Value) }
+	wasShownBy := func(cells []lens.Cell) bool { return slices.Contains(s.formerViews(w.Slot, cells), base) }
+	if s.repair != nil {
+		for _, state := range slices.Backward(s.repair.shown) {
+			if wasShownBy(state.cells) {
+				return rightIn(state.repaired), true
+			}
+		}
+	}
+	for _, past := range slices.Backward(s.pastOf(f, s.claims.cells)) {
+		if e := past.entry; e != nil && e.op != nil { // a device shows a write as it was made, for as long as that is pending
+			if earlier := e.op.Find(w.Slot); earlier != nil && earlier.Value == base {
+				return f.asNoted(earlier, new(decodeNote(e.note))).Value, true
+			}
+		}
+		if right := rightIn(past.after); right == base || wasShownBy(past.after) {
+			return right, true
+		}
+	}
+	return "", false
+}
+
+// isFamiliar reports whether the field has, or has had, all that a base has. Most writes end there, and read no history.
+func (s *step) isFamiliar(f *compiledField, own int, base any) bool {
+	now := f.fold(s.claims.cells)
+	if f.items != nil && f.items.Has(f.slots[own]) {
+		return len(items.IDsIn(base).Without(items.IDsIn(now[own].Value))) == 0
+	}
+	return f.HasHeld(s.own.book, now, own, base)
+}
+
+// formerViews returns what each of the functions that have been amended shows in a slot after some cells.
+func (res *Resolver) formerViews(slot schema.Slot, cells []lens.Cell) (views []value.Raw) {
+	for t := range res.t.Replaced(0) {
+		if form := t.Slot(slot); form != nil {
+			views = append(views, encode(t.FoldField(form, cells)[form.Index].Value))
+		}
+	}
+	return views
+}
+
+// transplant returns a write that makes the change of another in a different translation of its base.
+func (f *compiledField) transplant(w *lens.Write, right value.Raw) (_ *lens.Write, ok bool) {
+	t, shown, saved := f.slots[f.index(w.Slot)].Def.Type, w.Base.Apply(w.Value).Decode(), w.Value.Decode()
+	if typed, isText := saved.(string); isText && t.Kind == schema.String {
+		was, _ := shown.(string)
+		saved, ok = transplantWords(was, right.Text(), typed)
+	} else {
+		saved, ok = items.Transplant(t, shown, right.Decode(), saved)
+	}
+	corrected := *w
+	if corrected.Value = encode(saved); !ok || saved != nil && !items.Holds(t, corrected.Value) {
+		return nil, false
+	}
+	corrected.Base = value.MakeDiff(right, corrected.Value)
+	return &corrected, true
+}
+
+func transplantWords(shown, right, saved string) (_ string, ok bool) {
+	asItems := func(text string) []any {
+		return expr.MapItems(threeway.Words(text), func(w threeway.Word) any { return items.Item{"text": w.Text, "spaces": []any{w.Spaces}} })
+	}
+	origins := threeway.PairWords(threeway.Words(saved), threeway.Words(shown))
+	words, ok := items.TransplantPaired(schema.Type{Kind: schema.JSON}, asItems(shown), asItems(right), asItems(saved), origins)
+	if !ok {
+		return "", false
+	}
+	var text strings.Builder
+	for _, word := range words.([]any) {
+		spaces, typed := items.Field(word, "spaces").([]any)[0].(string), items.Field(word, "text").(string)
+		if spaces == "" && text.Len() > 0 && typed != "" && threeway.NeedsSpace(typed) {
+			spaces = " "
+		}
+		text.WriteString(spaces + typed)
+	}
+	return text.String(), true
+}
+
+// reportUnplaced reports a write that removes, replaces or reorders something which the field lacks, if a wrong lens or a formula may
+// have shown that. A rejected edit may have put it there instead, unless a former lens shows it. The op's conflict is with itself, and
+// offers what it wrote. A change to an item that is missing is a stray.
+func (s *step) reportUnplaced(f *compiledField, w *lens.Write, before []lens.Cell, isBaseLost bool) {
+	starts := slices.DeleteFunc(slices.Clone(s.note.starts), func(start lens.Set) bool { return !f.has(start.Slot) || f.count(before) > 0 })
+	if !isBaseLost && len(starts) == 0 || s.record == nil || w.Base == "" || !f.hasPieces(w.Slot) || f.items != nil && f.items.Has(s.t.Slot(w.Slot)) {
+		return
+	}
+	for _, start := range starts {
+		before = append([]lens.Cell{{Set: start}}, before...)
+	}
+	own := f.index(w.Slot)
+	base, next := w.Base.Apply(w.Value).Decode(), encode(f.fold(s.claims.cells)[own].Value)
+	missing := f.affected(own, base, w.Value.Decode()).Without(f.piecesOf(own, f.fold(before)[own].Value))
+	if len(missing) == 0 || next == w.Value {
+		return
+	}
+	wasShown := slices.ContainsFunc(s.formerViews(w.Slot, before), func(view value.Raw) bool { return len(missing.Among(f.piecesOf(own, view.Decode()))) > 0 })
+	if wasShown || !s.by.Repeats && !s.by.CrossesRestore() && s.rejectionOf(w.Slot) == field.NotRejected {
+		s.doubt(w.Slot, w.Value, next)
+	}
+}
+
+// affected returns the pieces of a base that a write removes or replaces, or all of them if it reorders any.
+func (f *compiledField) affected(slot int, base, v any) items.Leaves {
+	was, _ := base.([]any)
+	is, _ := v.([]any)
+	if kept := slices.DeleteFunc(threeway.Pair(is, was), func(at int) bool { return at < 0 }); !slices.IsSorted(kept) {
+		return f.piecesOf(slot, base)
+	}
+	return f.piecesOf(slot, base).Without(f.piecesOf(slot, v))
+}
+
+func (f *compiledField) piecesOf(slot int, v any) items.Leaves {
+	if text, isText := v.(string); isText && f.Rule(slot) == schema.MergeText {
+		v = expr.MapItems(threeway.Words(text), func(w threeway.Word) any { return w.Text })
+	}
+	return items.LeavesOf(v)
+}

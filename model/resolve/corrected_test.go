@@ -1,0 +1,166 @@
+package resolve_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+)
+
+// A misreading is a record that version 2 shows through a lens which divides by 10, where it should divide by 100.
+type misreading struct {
+	*story.Space
+	steps string
+	ana   *story.Device
+}
+
+func newMisreading(first, steps string, record values) *misreading {
+	s := story.NewSpace(translator(first, strings.ReplaceAll(steps, "BY", "10.0")))
+	office := s.NewDevice("office")
+	must.Get(office.Edit(1, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: record}}, false))
+	office.Sync()
+	return &misreading{s, steps, s.NewDevice("ana")}
+}
+
+func (m *misreading) amend(divisor string) {
+	file := migrationFile(2, 1, strings.ReplaceAll(m.steps, "BY", divisor))
+	must.Get(0, m.Migrate(entryOf(migration.Amend(m.Translator().Catalog(), file))))
+}
+
+func (m *misreading) conflicts() []lens.Conflict { return m.Record(m.Keys()[0].Table, "r").Conflicts }
+
+// eachOrder plays some edits of Ana's with the amendment after each number of them, and after a first amendment that is wrong too.
+func eachOrder(t *testing.T, start func() *misreading, edits int, check func(*testing.T, *misreading)) {
+	for sent := range edits + 1 {
+		for _, divisors := range [][]string{{"100.0"}, {"1000.0", "100.0"}} {
+			t.Run(fmt.Sprint(sent, " sent before ", divisors), func(t *testing.T) {
+				m := start()
+				for range sent {
+					m.ana.Send(m.ana.Unsent(), "")
+				}
+				for _, divisor := range divisors {
+					m.amend(divisor)
+				}
+				m.ana.Sync()
+				check(t, m)
+			})
+		}
+	}
+}
+
+const metres = `{convert: c.cm, to: {m: {type: array, of: number%s}}, up: 'cm.map(x, x / BY)', down: 'm.map(x, x * BY)'}`
+
+func TestEditsOnTopOfEachOtherKeepTheirMeaningWheneverTheLensIsAmended(t *testing.T) {
+	for _, rule := range []string{"", ", merge: set"} {
+		start := func() *misreading {
+			m := newMisreading(`{create: c, fields: {cm: {type: array, of: number}}}`, fmt.Sprintf(metres, rule), values{"cm": []any{100, 200, 300, 400}})
+			for _, saved := range [][]any{{10, 30, 40}, {10, 30, 40, 7}, {10, 40, 7}} {
+				must.Get(m.ana.Edit(2, update("c", "r", values{"m": saved}), false))
+			}
+			return m
+		}
+		eachOrder(t, start, 3, func(t *testing.T, m *misreading) {
+			if doc, _ := m.Public.Get(1, "c", "r"); story.Show(doc["cm"]) != "[100,400,700]" || len(m.conflicts()) > 0 {
+				t.Errorf("with the rule %q, the depths are %v, with %d conflicts", rule, doc["cm"], len(m.conflicts()))
+			}
+		})
+	}
+}
+
+const pitRows = `{convert: c.pits, to: {rows: {type: array, of: {name: string, m: number}}},
+	up: 'pits.map(k, {"name": dyn(k), "m": dyn(pits[k] / BY)})%s', down: 'fromEntries(rows.map(r, [dyn(r.name), dyn(r.m * BY)]))'},
+	{extract: c.rows, into: pits, parent: job, key: name}, {add: pits.note, type: string}`
+
+func newPits(filter string) *misreading {
+	return newMisreading(`{create: c, fields: {pits: {type: map, of: number}}}`, fmt.Sprintf(pitRows, filter), values{"pits": values{"east": 100, "north": 200, "south": 300}})
+}
+
+func (m *misreading) editPit(op, name string, set values) {
+	rows := m.Public.List(2, "pits")
+	id := rows[slices.IndexFunc(rows, func(row values) bool { return row["name"] == name })]["id"].(string)
+	must.Get(m.ana.Edit(2, []lens.NamedOp{{Op: op, Collection: "pits", ID: id, Set: set}}, false))
+}
+
+func TestWhatWasWrittenToComputedRowsOutlastsAnAmendment(t *testing.T) {
+	start := func() *misreading {
+		m := newPits("")
+		m.editPit("update", "east", values{"note": "Collapsing"})
+		m.editPit("delete", "north", nil)
+		m.editPit("update", "south", values{"m": 3.5})
+		return m
+	}
+	eachOrder(t, start, 3, func(t *testing.T, m *misreading) {
+		var rows []string
+		for _, row := range m.Public.List(2, "pits") {
+			rows = append(rows, fmt.Sprint(row["name"], " ", row["m"], " ", row["note"]))
+		}
+		if slices.Sort(rows); !slices.Equal(rows, []string{"east 1 Collapsing", "south 3.5 <nil>"}) || len(m.conflicts()) > 0 {
+			t.Errorf("the rows are %q, with %d conflicts", rows, len(m.conflicts()))
+		}
+	})
+}
+
+func TestARepairKeepsTheConflictOfAChangeToARowThatOnlyTheWrongLensGave(t *testing.T) {
+	start := func() *misreading {
+		m := newPits(`.filter(p, p.m > 1.0)`)
+		m.editPit("update", "east", values{"note": "Collapsing"})
+		return m
+	}
+	eachOrder(t, start, 1, func(t *testing.T, m *misreading) {
+		holdsNote := func(c lens.Conflict) bool { return strings.Contains(string(c.Lost.Sets[0].Value), "Collapsing") }
+		if !slices.ContainsFunc(m.conflicts(), holdsNote) {
+			t.Errorf("no conflict has the note, and the rows are %v", m.Public.List(2, "pits"))
+		}
+	})
+}
+
+func TestAWriteThatEndsAFormulaStandsAfterARelaunch(t *testing.T) {
+	s := story.NewSpace(translator(`{create: jobs, fields: {title: string, crew: string}}`, `{add: jobs.signers, type: array, of: string, from: 'crew.split(", ")'}`))
+	saveJob(s.NewDevice("office"), 1, "create", values{"crew": "Ana, Bob"})
+	ana := s.NewDevice("ana")
+	must.Get(ana.Edit(2, update("jobs", "j", values{"title": "Valve 4"}), false))
+	ana.Relaunch()
+	must.Get(ana.Edit(2, update("jobs", "j", values{"signers": []any{"Ana"}}), false))
+	saveJob(s.NewDevice("bo"), 1, "update", values{"crew": "Ana, Bob Lee"})
+	ana.Sync()
+	if doc, _ := s.Public.Get(2, "jobs", "j"); story.Show(doc["signers"]) != `["Ana"]` {
+		t.Errorf("the signers are %v", doc["signers"])
+	}
+}
+
+// There are 29 items, which the wrong lens shows as 9 boxes. To take 8 boxes away would overdraw them, so the typed figure stands.
+func TestAFigureThatStandsOverAWrongOneKeepsTheRemainder(t *testing.T) {
+	const boxes = `{convert: c.n, to: {boxes: int}, up: n / 12, down: boxes * 12}`
+	s := story.NewSpace(translator(`{create: c, fields: {n: {type: int, merge: sum}}}`, strings.ReplaceAll(boxes, "12", "3")))
+	ana := s.NewDevice("ana")
+	must.Get(ana.Edit(1, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: values{"n": 29}}}, false))
+	ana.Sync()
+	must.Get(ana.Edit(2, update("c", "r", values{"boxes": 1}), false))
+	must.Get(0, s.Migrate(entryOf(migration.Amend(s.Translator().Catalog(), migrationFile(2, 1, boxes)))))
+	ana.Sync()
+	if doc, _ := s.Public.Get(1, "c", "r"); number(doc["n"]) != 17 {
+		t.Errorf("there are %v items", doc["n"])
+	}
+}
+
+func TestAProgramThatSavesAWrongViewAgainWithNoBaseIsTold(t *testing.T) {
+	for typed, conflicts := range map[int]int{30: 1, 31: 0} {
+		m := newMisreading(`{create: c, fields: {cm: number}}`, `{convert: c.cm, to: {m: number}, up: cm / BY, down: m * BY}`, values{"cm": 300})
+		m.amend("100.0")
+		e := &pending.Edit{Writer: 7, Seq: 1, Version: 2}
+		author := lower.Author{Version: 2, Program: true, Cursor: m.Head()}
+		ops, _, err := lower.Edit(m.Translator(), &author, update("c", "r", values{"m": typed}))
+		e.Ops = must.Get(ops, err)
+		m.Submit("office", e, "")
+		if doc, _ := m.Public.Get(2, "c", "r"); number(doc["m"]) != typed || len(m.conflicts()) != conflicts {
+			t.Errorf("to save %d gives %v, with %d conflicts", typed, doc["m"], len(m.conflicts()))
+		}
+	}
+}
