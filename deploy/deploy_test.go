@@ -2,8 +2,10 @@
 package deploy_test
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -26,6 +28,23 @@ func named(t *testing.T, path, pattern string) (names []string) {
 		t.Fatalf("%s has no %s: %v", path, pattern, err)
 	}
 	return names
+}
+
+func TestTheUnitAllowsTheSystemCallsThatANodeMakesItself(t *testing.T) {
+	const unit = "systemd/shapeshift.service"
+	named(t, unit, `(?m)^SystemCallErrorNumber=(.+)`) // or else the first call that a library adds would kill every node
+	inTheGroup := " fdatasync madvise prctl recvfrom sendto "
+	allowed := named(t, unit, `(?m)^SystemCallFilter=@system-service(.*)`)[0] + inTheGroup
+	must.Do(t, filepath.WalkDir("../internal", func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") {
+			for _, call := range regexp.MustCompile(`\.SYS_(\w+)`).FindAllSubmatch(must.Get(os.ReadFile(path)), -1) {
+				if name := strings.ToLower(string(call[1])); !strings.Contains(allowed, " "+name+" ") {
+					t.Errorf("%s calls %s, which the unit does not allow", path, name)
+				}
+			}
+		}
+		return err
+	}))
 }
 
 func TestEveryMetricThatIsNamedExists(t *testing.T) {
