@@ -1603,3 +1603,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An old app's text brings back a deleted row](an-old-app-brings-back-a-deleted-row.md)
 - [Expiry changes the base of an import whose write was merged](expiry-changes-the-base-of-a-merged-import.md)
 - [The author of a removed photo is not the one who is told](the-wrong-author-is-told-of-a-hidden-value.md)
+- [In a rolling upgrade, a node of release 0.4 accepted an unsafe recovery and served former scopes](old-node-accepts-an-unsafe-recovery.md)
+- [Under the shipped systemd unit, every node was killed as soon as it had work](systemd-unit-kills-a-busy-node.md)

@@ -17,3 +17,5 @@
 It is a later field of the request, which a node of release 0.4 skips. So the bug can still occur while such a node takes part. An edit that it has stranded is released at the next change to the catalog, or when an admin applies it.
 
 **The tests** are the last two in [`held_test.go`](../../internal/shard/routing/held_test.go). The fix costs three bytes for each release.
+
+The finder's script upgrades its nodes from 0.3 one at a time, which 0.5 refuses. It was played with all three stopped first, and nothing else changed.

@@ -32,6 +32,7 @@ func TestAnUnsafeRecoveryIsRefusedBesideThePreviousRelease(t *testing.T) {
 	must.Do(t, c.restart(t, 0, stop, this))
 	must.Do(t, c.restart(t, 1, stop, this))
 	abandon(t, c.Nodes[0], "First start this release on "+c.Nodes[2].Peer)
+	abandon(t, c.Nodes[2], "this node runs an earlier release")
 	must.Do(t, c.restart(t, 2, stop, this))
 	abandon(t, c.Nodes[2], "The cluster serves")
 }

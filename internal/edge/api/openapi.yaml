@@ -2100,6 +2100,7 @@ components:
       properties:
         addresses: { type: array, description: Peer addresses., items: { type: string } }
         keepTokens: { type: boolean, description: Only for abandon. Tokens go on working even if no file store says which were revoked. }
+        guardScopes: { type: boolean, description: "Only for abandon. It changes nothing, but a node of release 0.4 refuses it. Its recovery could serve scopes that were narrowed." }
     Split:
       type: object
       required: [shard]

@@ -18,7 +18,6 @@ import (
 
 const (
 	recoveryPoll = 250 * time.Millisecond
-	releaseWait  = 2 * time.Second
 	// unansweredWait is how long the nodes may fail to say how a recovery stands, and recoveryWait how long it may take.
 	unansweredWait, recoveryWait = 30 * time.Second, 30 * time.Minute
 
@@ -55,23 +54,16 @@ revoked or what was erased. Every token but yours is then revoked, and you must 
 		return nil
 	}
 	membersCommand(r, func(client *admin.Client, ctx context.Context, addresses ...string) error {
-		if isOfFormerRelease(ctx, client) {
-			return errors.New("this node runs an earlier release, whose recovery could lose more than it must. Upgrade the nodes first")
-		} else if err := client.Abandon(ctx, model.Abandon{Members: model.Members{Addresses: addresses}, KeepTokens: *keepTokens}); err != nil {
+		err := client.Abandon(ctx, model.Abandon{Members: model.Members{Addresses: addresses}, KeepTokens: *keepTokens, GuardScopes: true})
+		if admin.Is(err, model.BadRequest) && strings.Contains(err.Error(), "guardScopes") {
+			return errors.New("this node runs an earlier release, whose recovery could lose or show more than it must. Upgrade the nodes first")
+		} else if err != nil {
 			return err
 		}
 		return finishAbandon(cmd, client, *without, *keepTokens)
 	}, cmd)
 	cmd.Args = cobra.ArbitraryArgs
 	return cmd
-}
-
-// isOfFormerRelease reports whether a node lacks the endpoint that says how a recovery stands. One that lacks it says so at once.
-func isOfFormerRelease(ctx context.Context, client *admin.Client) bool {
-	ctx, cancel := context.WithTimeout(ctx, releaseWait)
-	defer cancel()
-	_, err := client.Recover(ctx)
-	return admin.Is(err, model.NoRoute)
 }
 
 func finishAbandon(cmd *cobra.Command, client *admin.Client, without []uint, keepTokens bool) error {

@@ -117,6 +117,9 @@ type Abandon struct {
 	Members
 	// KeepTokens lets tokens go on working, even if the cluster has no file store that says which were revoked.
 	KeepTokens bool `json:"keepTokens,omitempty"`
+	// GuardScopes asks for a recovery that serves no scope which may have been narrowed since. Every recovery of this release is one,
+	// but earlier releases refuse the member.
+	GuardScopes bool `json:"guardScopes,omitempty"`
 }
 
 // A Split names a shard that is to be split in two.
