@@ -165,7 +165,7 @@ func openGate(t *testing.T, this, next string) {
 	if c.restart(t, 2, stop, this) == nil {
 		t.Error("an older node has joined")
 	}
-	wantText(t, string(must.Get(os.ReadFile(c.Nodes[2].LogFile()))), "the cluster has moved on to protocol 22")
+	wantText(t, string(must.Get(os.ReadFile(c.Nodes[2].LogFile()))), "the cluster has moved on to protocol 23")
 	must.Do(t, c.restart(t, 2, kill, next))
 }
 

@@ -61,8 +61,8 @@ var nextRelease = slices.Concat(
 	replace("model/expr/cel/calls.go", "lowerAscii upperAscii", "lowerAscii upperAscii strings.quote"),
 	replace("model/expr/node.go", "const Level = ", "const Level = 1 + "),
 	replace("model/expr/node.go", "level = Level + 1\n\t\t}", "level = Level + 1\n\t\t} else if n.Op == \"quote\" { level = max(level, Level) }"),
-	replace("internal/replication/peer/handshake.go", "Newest: 21}", "Newest: 22}"),
-	replace("internal/replication/cluster/gates.go", "19},\n}", "19},\n{\"level 2 of the expression language\", 22},\n}"),
+	replace("internal/replication/peer/handshake.go", "Newest: 22}", "Newest: 23}"),
+	replace("internal/replication/cluster/gates.go", "19},\n}", "19},\n{\"level 2 of the expression language\", 23},\n}"),
 )
 
 // buildNext returns the binary of the next release.
