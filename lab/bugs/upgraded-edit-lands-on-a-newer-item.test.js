@@ -10,6 +10,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fileURLToPath, pathToFileURL } from "node:url";
+import { discardUnlessFailed } from "../harness/evidence.js";
 import { SPACE, story, World } from "./world.js";
 
 const OLD = process.env.SHAPESHIFT_OLD;
@@ -84,6 +85,6 @@ for (const when of ["before", "after"]) {
   else
     story(name, () => {
       const w = new World();
-      return playIn(w, when).finally(() => fs.rmSync(w.dir, { recursive: true }));
+      return playIn(w, when).finally(() => discardUnlessFailed(w.dir));
     });
 }

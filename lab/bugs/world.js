@@ -10,6 +10,7 @@ import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath, pathToFileURL } from "node:url";
+import { discardUnlessFailed } from "../harness/evidence.js";
 import { open } from "../../js/client/dist/index.js";
 import { NodeSocket } from "../../js/client/dist/node-socket.js";
 import { memory } from "../../js/client/dist/storage/memory.js";
@@ -80,7 +81,7 @@ export class World {
     [this.url] = JSON.parse(line).urls;
   }
 
-  /** Returns the ends of the logs, which are deleted with the world. A node that was killed has given no reason in its own. */
+  /** Returns the ends of the logs. A node that was killed has given no reason in its own. */
   lastWords() {
     return ["dev.log", "cluster/node-0.log"]
       .filter((name) => fs.existsSync(join(this.dir, name)))
@@ -244,7 +245,7 @@ export class World {
     await Promise.all(this.devices.map((device) => device.db.close()));
     this.node.kill();
     await this.ended;
-    fs.rmSync(this.dir, { recursive: true, force: true });
+    discardUnlessFailed(this.dir);
   }
 }
 

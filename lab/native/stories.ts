@@ -5,8 +5,9 @@ import { execFile } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
-import { after, before, test, type TestContext } from "node:test";
+import { before, test, type TestContext } from "node:test";
 import { promisify } from "node:util";
+import { discardUnlessFailed } from "../harness/evidence.js";
 import { Cluster } from "../harness/cluster.ts";
 import { start } from "../harness/process.ts";
 import { findProduct, ROOT } from "../harness/product.js";
@@ -65,7 +66,7 @@ export function playStories(language: Language): void {
     launcher = await language.build(product.server, `${top}/app`, schemas);
   });
 
-  after(() => fs.rmSync(top, { recursive: true }));
+  discardUnlessFailed(top);
 
   async function world(t: TestContext, migrations: string) {
     const cwd = fs.mkdtempSync(`${top}/world-`);

@@ -1,7 +1,8 @@
 // A `shapeshift dev` cluster of one test's own, and short ways to talk to it.
 import assert from "node:assert/strict";
-import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
+import { discardUnlessFailed } from "../../harness/evidence.js";
 import { freePorts } from "../../harness/ports.ts";
 import { start } from "../../harness/process.ts";
 import { until } from "../harness/basics.js";
@@ -61,7 +62,7 @@ export class Bench {
   async #close() {
     await Promise.all(this.#devices.map((db) => db.close()));
     await this.stop();
-    rmSync(this.dir, { recursive: true });
+    discardUnlessFailed(this.dir);
   }
 
   file(name, text) {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { test, type TestContext } from "node:test";
+import { discardUnlessFailed } from "../../harness/evidence.js";
 import { Api } from "../../harness/api.ts";
 import { Cluster } from "../../harness/cluster.ts";
 import type { Row } from "../../harness/devices/device.ts";
@@ -38,7 +39,7 @@ async function contractorsEdit(t: TestContext) {
   t.after(async () => {
     await cy.close();
     await cluster.close();
-    fs.rmSync(setting.dir, { recursive: true });
+    discardUnlessFailed(setting.dir);
   });
 
   const edits = [{ seq: 1, ops: [{ op: "create", collection: "jobs", id: "j" }] }];

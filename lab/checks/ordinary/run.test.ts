@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
+import { discardUnlessFailed } from "../../harness/evidence.js";
 import { findProduct } from "../../harness/product.js";
 import { ERRORS } from "./judge/findings.ts";
 import { judge } from "./judge/judge.ts";
@@ -17,9 +18,9 @@ function errors(history: Event[]): string[] {
     .map((finding) => trace(finding, history, "the short run"));
 }
 
-test("a crew's work survives releases, moves, deletes, restores and faults", async (t) => {
+test("a crew's work survives releases, moves, deletes, restores and faults", async () => {
   const dir = fs.mkdtempSync(`${tmpdir()}/ordinary-`);
-  t.after(() => fs.rmSync(dir, { recursive: true }));
+  discardUnlessFailed(dir);
   const season = {
     product: findProduct(),
     dir,

@@ -9,6 +9,7 @@ import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { discardUnlessFailed } from "../../harness/evidence.js";
 import { Cluster } from "../../harness/cluster.ts";
 import type { App } from "../../harness/devices/device.ts";
 import { GoDevice } from "../../harness/devices/go.ts";
@@ -33,7 +34,7 @@ test("no hidden value goes without a conflict that brings it back", async (t) =>
   t.after(async () => {
     go.close();
     await cluster.close();
-    fs.rmSync(dir, { recursive: true });
+    discardUnlessFailed(dir);
   });
   const apps: Record<number, App> = {};
   for (const version of [1, 2]) {

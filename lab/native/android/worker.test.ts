@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
+import { discardUnlessFailed } from "../../harness/evidence.js";
 import { Cluster } from "../../harness/cluster.ts";
 import { findProduct, ROOT } from "../../harness/product.js";
 import { buildApp, run } from "../kotlin/build.js";
@@ -35,7 +36,7 @@ test("under Robolectric, the example's worker sends an edit and its photo", asyn
   const cluster = await Cluster.start({ product, dir, nodes: 1 });
   t.after(async () => {
     await cluster.close();
-    fs.rmSync(dir, { recursive: true });
+    discardUnlessFailed(dir);
   });
   await cluster.command("migrate", "publish", MIGRATIONS);
   const classPath = await buildApp(

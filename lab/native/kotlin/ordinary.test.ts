@@ -2,14 +2,15 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
+import { discardUnlessFailed } from "../../harness/evidence.js";
 import { ERRORS } from "../../checks/ordinary/judge/findings.ts";
 import { judgeSeason } from "../../checks/ordinary/report.ts";
 import { playSeason } from "../../checks/ordinary/season.ts";
 import { findProduct } from "../../harness/product.js";
 
-test("a Kotlin device's work survives releases, moves, restores and faults beside the other clients'", async (t) => {
+test("a Kotlin device's work survives releases, moves, restores and faults beside the other clients'", async () => {
   const dir = fs.mkdtempSync(`${tmpdir()}/ordinary-kotlin-`);
-  t.after(() => fs.rmSync(dir, { recursive: true }));
+  discardUnlessFailed(dir);
   const season = {
     product: findProduct(),
     dir,

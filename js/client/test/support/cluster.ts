@@ -1,6 +1,6 @@
 // Real nodes, started with `shapeshift dev`.
 
-import { readFileSync } from "node:fs";
+import { mkdtempSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { runCommand, startDev } from "../../src/testing/binary.js";
 import { BINARY } from "./schemas.js";
@@ -10,7 +10,11 @@ export const shapeshift = (...args: string[]) => runCommand(BINARY, args);
 export type Cluster = Awaited<ReturnType<typeof startCluster>>;
 
 export async function startCluster(...flags: string[]) {
-  const { dir, urls, stop } = await startDev(BINARY, flags);
+  const { EVIDENCE_DIR } = process.env; // see evidence.ts
+  const kept = EVIDENCE_DIR && mkdtempSync(join(EVIDENCE_DIR, "cluster-"));
+  const started = await startDev(BINARY, kept ? ["--dir", kept, ...flags] : flags);
+  const { urls, stop } = started;
+  const dir = kept || started.dir;
   const url = urls[0];
   return {
     url,

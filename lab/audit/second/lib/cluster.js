@@ -3,6 +3,7 @@ import { generateKeyPairSync } from "node:crypto";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { promisify } from "node:util";
+import { discardUnlessFailed } from "../../../harness/evidence.js";
 import { Node } from "../../../harness/node.ts";
 import { findProduct } from "../../../harness/product.js";
 import { Caller } from "./http.js";
@@ -129,6 +130,6 @@ export class Cluster {
 
   async close({ keep = false } = {}) {
     await Promise.all(this.nodes.map((node) => node.close()));
-    if (!keep) fs.rmSync(this.dir, { recursive: true, force: true });
+    if (!keep) discardUnlessFailed(this.dir);
   }
 }
