@@ -369,3 +369,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [What had changed under the numbers of release 0.4](what-came-after-release-04.md)
 - [Correcting a write that a wrong lens misled](correcting-a-misled-write.md)
 - [One check after every write](one-check-after-every-write.md)
+- [Moves that return after a restore](order-of-return-for-moves.md)

@@ -1605,3 +1605,10 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The author of a removed photo is not the one who is told](the-wrong-author-is-told-of-a-hidden-value.md)
 - [In a rolling upgrade, a node of release 0.4 accepted an unsafe recovery and served former scopes](old-node-accepts-an-unsafe-recovery.md)
 - [Under the shipped systemd unit, every node was killed as soon as it had work](systemd-unit-kills-a-busy-node.md)
+- [After a restore, held work was never judged again once its job had moved](held-work-is-stranded-when-its-job-moves.md)
+- [After a restore, offline work was refused for good if its assignment returned later](offline-work-is-refused-before-its-assignment-returns.md)
+- [After a restore, an acknowledged move was rejected for good if it returned before its record](restore-rejects-an-acknowledged-move.md)
+- [After a restore, the earlier of two queued moves could undo the later](restore-undoes-the-later-of-two-moves.md)
+- [A revert missed the edits of a device whose clock was ahead](revert-misses-a-device-whose-clock-is-ahead.md)
+- [After a restore, former holders were read in the order in which devices came back](tenures-are-read-in-the-order-of-return.md)
+- [After a restore, a crew's work was rejected if it returned before the move that had brought its job](work-is-rejected-before-its-job-has-moved-again.md)

@@ -40,7 +40,7 @@ func (index *historyIndex) findByTicket(key lens.OpKey) (offset int, ok bool) {
 // hadBeforeUpgrade reports whether release 0.1 had applied an op's edit to the record. Such a record has no entry for its birth.
 // Its stamps do not say which op of an edit wrote a cell, and each move has added a multiple of 2^32 to their numbers.
 func (r *Record) hadBeforeUpgrade(key lens.OpKey) bool {
-	past := r.Past()
+	past := r.Logged()
 	isOfEdit := func(op lens.OpKey) bool { return op.Writer == key.Writer && op.Seq%TicketSeq == key.Seq }
 	return past.Birth.Op.IsZero() && (slices.ContainsFunc(past.Start, func(c lens.Cell) bool { return isOfEdit(c.Op) }) ||
 		slices.ContainsFunc(past.Steps, func(s PastStep) bool { return isOfEdit(s.Stamp.Op) }))

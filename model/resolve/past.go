@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -61,22 +62,61 @@ type PastStep struct {
 	Cells []lens.Cell
 }
 
+// Turn returns where the step's op first took effect. After a restore that differs from the order of the log, in which devices came back.
+// Its author has claimed it, so it may order what was allowed, and must never be the ground for allowing something.
+func (s *PastStep) Turn() field.Rank { return TurnOf(s.Op, s.Stamp) }
+
+// TurnOf is [PastStep.Turn] for an op, which may be nil, that is applied with a stamp.
+func TurnOf(op *lens.Op, stamp lens.Stamp) field.Rank {
+	if op != nil && op.Again != nil {
+		if first := field.NewActor(op, stamp).First; first.IsLost {
+			return first
+		}
+	}
+	return field.RankOf(&stamp)
+}
+
+// HasReturned reports whether the step's op was sent again after a restore.
+func (s *PastStep) HasReturned() bool { return s.Turn().IsLost }
+
+// CompareTurns orders steps as their ops first took effect.
+func CompareTurns(a, b *PastStep) int { return a.Turn().Compare(b.Turn()) }
+
+// Written returns the cells of the step's writes as its author made them, even if they have given way to later ones.
+func (s *PastStep) Written() []lens.Cell {
+	if s.Op == nil || len(s.Op.Writes) == 0 { // a keep has cells, and no writes
+		return s.Cells
+	}
+	return (&lens.Step{Op: s.Op, Effect: &lens.Effect{}, Stamp: s.Stamp}).AppendCells(nil)
+}
+
 // A Past is all that a record's history says of how it came by its values.
 type Past struct {
 	// Birth is the stamp of the record's create. It is zero if that is no longer known.
 	Birth lens.Stamp
+	// BirthTurn is as [PastStep.Turn].
+	BirthTurn field.Rank
 	// Start has the cells from before the first step: those of the create, and those of ops that have left the history.
 	Start []lens.Cell
 	Steps []PastStep
 }
 
-// Past returns the record's history, oldest first.
+// Past returns the record's history, in the order in which its ops first took effect.
 func (r *Record) Past() Past {
+	past := r.Logged()
+	slices.SortStableFunc(past.Steps, func(a, b PastStep) int { return CompareTurns(&a, &b) })
+	return past
+}
+
+// Logged returns the history in the order of the log. That is only for installing its cells, each of which rests on those logged before
+// it. It does not say which op came first.
+func (r *Record) Logged() Past {
 	past := Past{Start: r.start()}
 	for _, raw := range r.entries(0) {
 		switch raw.kind() {
 		case birthEntry:
-			past.Birth = raw.decode().stamp
+			e := raw.decode()
+			past.Birth, past.BirthTurn = e.stamp, TurnOf(e.op, e.stamp)
 		case stepEntry:
 			e := raw.decode()
 			past.Steps = append(past.Steps, PastStep{e.stamp, e.op, e.cellsAfter(nil)})

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -18,15 +19,16 @@ type History interface {
 	// Past returns that of a record, which is empty if the record is missing.
 	Past(lens.Key) Past
 	// Counts reports whether a tenure that an op has ended may still count for the writer, if tenures count for so long.
-	Counts(record lens.Key, ended *lens.Stamp, limit time.Duration) bool
+	Counts(record lens.Key, ended *PastStep, limit time.Duration) bool
 }
 
 // A Past is how a record came by its values.
 type Past struct {
-	// Birth is the stamp of its create, or zero if that is no longer known.
-	Birth lens.Stamp
+	// Birth is its create, without cells, or zero if that is no longer known.
+	Birth PastStep
 	// Start has the cells of its create, and of the ops that have left its history.
 	Start []lens.Cell
+	// Steps are in the order in which they first took effect.
 	Steps []PastStep
 }
 
@@ -34,6 +36,21 @@ type Past struct {
 type PastStep struct {
 	lens.Stamp
 	Cells []lens.Cell
+	// Lost is where the op was first applied, if a restore has lost that history. Written then has its writes, whether or not they stand.
+	Lost    lens.Cursor
+	Written []lens.Cell
+}
+
+// HasReturned reports whether the op was sent again after a restore.
+func (s *PastStep) HasReturned() bool { return s.Lost.Position != 0 }
+
+// mayFollow reports whether an op is another or comes after it, either in the log or by their authors' word.
+func (s *PastStep) mayFollow(other *PastStep) bool {
+	turn := func(s *PastStep) lens.Cursor {
+		return cmp.Or(s.Lost, lens.Cursor{Epoch: s.Epoch, Position: s.Position})
+	}
+	mine, theirs := turn(s), turn(other)
+	return s.Position >= other.Position || cmp.Or(lens.CompareEpochs(mine.Epoch, theirs.Epoch), cmp.Compare(mine.Position, theirs.Position)) >= 0
 }
 
 // maxTenures is how many of a record's latest tenures count.
@@ -42,7 +59,7 @@ const maxTenures = 64
 // A tenure is a time in which the fields that say who holds a record did not change.
 type tenure struct {
 	values []any // of those fields
-	ended  lens.Stamp
+	ended  *PastStep
 }
 
 // A tenuresKey names the tenures of one state of a record, as one rule sees them.
@@ -77,7 +94,7 @@ func (j *Judge) allowsFormerHolder(r *rule, c *change, action schema.Action, par
 			}
 		}
 		result, steps, _ := r.program.Within(args, max(j.steps, 0))
-		if j.steps -= steps; result == true && j.History.Counts(key, &h.ended, time.Duration(former.Seconds)*time.Second) {
+		if j.steps -= steps; result == true && j.History.Counts(key, h.ended, time.Duration(former.Seconds)*time.Second) {
 			return true
 		}
 	}
@@ -106,11 +123,14 @@ func (j *Judge) tenures(r *rule, tb *table, id string) []tenure {
 	return found
 }
 
+// affects reports whether a write to a slot may change any of some fields that the table's rules read.
+func (tb *table) affects(written schema.Slot, fields []schema.Slot) bool {
+	return slices.ContainsFunc(fields, func(field schema.Slot) bool { return slices.Contains(tb.sources[tb.index(field)], written) })
+}
+
 func readTenures(t *lens.Translator, former *schema.FormerHolders, tb *table, id string, history History) (found []tenure) {
 	slots := former.Slots()
-	isSource := func(c lens.Cell) bool {
-		return slices.ContainsFunc(slots, func(slot schema.Slot) bool { return slices.Contains(tb.sources[tb.index(slot)], c.Slot) })
-	}
+	isSource := func(c lens.Cell) bool { return tb.affects(c.Slot, slots) }
 	record := lens.Record{Born: 1}
 	add := func(cells []lens.Cell) (values []any) {
 		record.Cells = t.Prune(tb.slot, append(record.Cells, slices.DeleteFunc(slices.Clone(cells), func(c lens.Cell) bool { return !isSource(c) })...))
@@ -121,19 +141,48 @@ func readTenures(t *lens.Translator, former *schema.FormerHolders, tb *table, id
 	}
 	past := history.Past(lens.Key{Table: tb.slot, ID: id})
 	was, holders, steps := add(past.Start), len(former.By), past.Steps
+	// A write that claims an early turn could give the value of a later cut-off, which would then seem to change nothing.
+	mayBeForestalled := false
 	for i := range steps {
-		if !slices.ContainsFunc(steps[i].Cells, isSource) {
+		cells := steps[i].Cells
+		if steps[i].HasReturned() {
+			cells = steps[i].Written
+		}
+		if !slices.ContainsFunc(cells, isSource) {
 			continue
 		}
-		is := add(steps[i].Cells)
-		if isCutOff := !reflect.DeepEqual(was[holders:], is[holders:]); isCutOff {
+		is := add(cells)
+		writesCutOff := slices.ContainsFunc(cells, func(c lens.Cell) bool { return tb.affects(c.Slot, slots[holders:]) })
+		mayBeForestalled = mayBeForestalled || writesCutOff && steps[i].HasReturned()
+		if isCutOff := !reflect.DeepEqual(was[holders:], is[holders:]); isCutOff || writesCutOff && mayBeForestalled {
 			found = nil
 		} else if !reflect.DeepEqual(was, is) && slices.ContainsFunc(was[:holders], namesSomebody) {
-			found = append(found[max(0, len(found)+1-maxTenures):], tenure{was[:holders], steps[i].Stamp})
+			found = append(found[max(0, len(found)+1-maxTenures):], tenure{was[:holders], &steps[i]})
 		}
 		was = is
 	}
 	return found
+}
+
+// HasFormerHolders reports whether some rule allows them.
+func (b *Book) HasFormerHolders() bool { return len(b.holderSlots) > 0 }
+
+// NamesHolders reports whether a write to a slot may change who holds a record, or cut its former holders off.
+func (b *Book) NamesHolders(slot schema.Slot) bool { return slices.Contains(b.holderSlots, slot) }
+
+// WithHoldersWritten returns an edit's effects as they would be if its writes to such slots had given way to none, or nil if none has.
+// A returning write gives a tenure even if it has given way, so the rules must allow it as it was written.
+func (b *Book) WithHoldersWritten(effects []lens.Effect) (written []lens.Effect) {
+	for i, e := range effects {
+		if !slices.ContainsFunc(e.Omitted, b.NamesHolders) {
+			continue
+		} else if written == nil {
+			written = slices.Clone(effects)
+		}
+		written[i].Omitted = slices.DeleteFunc(slices.Clone(e.Omitted), b.NamesHolders)
+		written[i].Cells = slices.DeleteFunc(slices.Clone(e.Cells), func(c lens.Cell) bool { return b.NamesHolders(c.Slot) })
+	}
+	return written
 }
 
 // namesSomebody is false of an empty field. A test may let anybody edit a record that nobody holds, and that ends when it is assigned.

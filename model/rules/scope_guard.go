@@ -195,5 +195,5 @@ func (g *Guard) mayHaveBorrowed(r ancestor) bool {
 
 // adoptsOthers reports whether a record is new, and somebody else has put or changed records below its id. They would take its labels.
 func (g *Guard) adoptsOthers(key lens.Key) bool {
-	return g.scopes.HasChildren(key.Table) && !g.Record(key).Exists() && !g.isAllOwnBelow(key, 0)
+	return g.scopes.HasChildren(key.Table) && !g.Record(key).Exists() && !g.isAllOwnBelow(key, &PastStep{})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -72,4 +73,20 @@ func TestAQueuedMoveThatHasHappenedIsNotRefusedForAChangeOnItsWay(t *testing.T) 
 	} else if v := verdicts.Outcomes[0].Verdicts[0]; v.Code != "" && v.Space == away {
 		t.Errorf("the record has moved, and the edit gets %+v", v)
 	}
+}
+
+// A revert selects edits by that time.
+func TestOnlyAHandoverLosesItsAuthorsTime(t *testing.T) {
+	t.Parallel()
+	s, _, ana := startHandover(t, ", former_holders: {by: title, for: 1h}")
+	edit := updateOf(map[string]any{"notes": "Tomorrow"})
+	edit.Time = uint64(time.Now().Add(24 * time.Hour).UnixMilli())
+	ana.verdictOn(2, edit)
+	must.Do(t, s.Leader.Replica(s.Shards.Of(crew)).ReadSpace(crew, func(r *space.Reader) error {
+		op := &edit.Ops[0]
+		if got := r.Space(crew).Record(op.Table, op.ID).Last(op.Writes[0].Slot).Time; got != edit.Time {
+			t.Errorf("its time is %d, not %d", got, edit.Time)
+		}
+		return nil
+	}))
 }

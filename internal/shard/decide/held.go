@@ -23,7 +23,8 @@ import (
 // It is then decided again under its own stamp, as of the position at which it was held. If that rejects it, nothing is logged.
 //
 // An edit that lacks a record or a conflict which a restore has lost is held too, and is due once that has returned, or its seat has left.
-// One that returns and lacks an item, or is refused by a rule, is due only when another edit has returned.
+// One from before the restore that lacks an item, or is refused by a rule, is due only when another such edit has been applied.
+// No space hears of what returns in another, so an edit whose record has left is tried from time to time: see [HeldAfar].
 //
 // An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
 
@@ -204,11 +205,15 @@ func unhold(tx *lead.Tx, kept *Kept) (unblocks bool) {
 // wake makes the edits that await a record due, and reports whether there are any.
 func wake(tx *lead.Tx, record lens.Key) bool { return makeDue(tx, record, 0) }
 
-func makeDue(tx *lead.Tx, record lens.Key, tried uint64) bool {
-	var waiters []uint64
+func waitersOf(tx *lead.Tx, record lens.Key) (positions []uint64) {
 	for row := range tx.Rows(HeldRows, rowsAbout(waiterRow, record), "") {
-		waiters = append(waiters, lastNumber(row))
+		positions = append(positions, lastNumber(row))
 	}
+	return positions
+}
+
+func makeDue(tx *lead.Tx, record lens.Key, tried uint64) bool {
+	waiters := waitersOf(tx, record)
 	for _, position := range waiters {
 		setWait(tx, position, tried, lens.Key{})
 	}
@@ -220,18 +225,40 @@ func makeDue(tx *lead.Tx, record lens.Key, tried uint64) bool {
 // beyond every revision.
 const departureTries, noMoreTries = 60, 1 << 40
 
-// Farewell follows the departure of some seats from a transaction's space. It makes the edits due that await their records.
+// Farewell follows the departure of some seats from a transaction's space. It makes the edits due that await their records,
+// or that name them and await any return.
 func Farewell(tx *lead.Tx, seats []lens.Key) (o Ordering) {
+	if !holdsAny(tx.View) {
+		return o
+	}
+	hasLeft := map[lens.Key]bool{}
 	for _, key := range seats {
-		o.hasUnblocked = makeDue(tx, key, noMoreTries+departureTries) || o.hasUnblocked
+		o.hasUnblocked, hasLeft[key] = makeDue(tx, key, noMoreTries+departureTries) || o.hasUnblocked, true
+	}
+	for _, position := range waitersOf(tx, resolve.AnyReturn) {
+		if kept := KeptAt(tx.View, position); kept != nil && kept.namesAny(hasLeft) {
+			setWait(tx, position, noMoreTries+departureTries, lens.Key{})
+			o.hasUnblocked = true
+		}
 	}
 	return o
+}
+
+func (k *Kept) namesAny(records map[lens.Key]bool) bool {
+	for _, op := range k.ops() {
+		for a := range addressesIn(&op) {
+			if records[a.Key] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // triedNow returns what a held edit's row is to say once it has been tried in vain, at a revision which may be 0 for the shard's own.
 func triedNow(tx *lead.Tx, position, revision uint64) uint64 {
 	stored, _ := tx.Get(HeldRows, heldRow+space.Number(position))
-	if tried := new(wire.NewReader(stored)).Uint(); tried > noMoreTries {
+	if tried := new(wire.NewReader(stored)).Uint(); tried > noMoreTries+1 {
 		return tried - 1
 	}
 	return cmp.Or(revision, tx.Facts().Revision())
@@ -242,22 +269,25 @@ type holding struct{ isKnown, hasAny bool }
 
 func (w *work) holdsAny() bool {
 	if !w.holding.isKnown {
-		w.holding.isKnown = true
-		for range w.tx.Rows(HeldRows, heldRow, "") {
-			w.holding.hasAny = true
-			break
-		}
+		w.holding = holding{isKnown: true, hasAny: holdsAny(w.tx.View)}
 	}
 	return w.holding.hasAny
 }
 
-// noteCreates wakes the held edits that await what the edit just applied has brought, and amends those whose creates it withdraws.
+func holdsAny(v *space.View) bool {
+	for range v.Rows(HeldRows, heldRow, "") {
+		return true
+	}
+	return false
+}
+
+// noteCreates wakes the held edits that await what the edit just applied has brought or overtaken, and amends those whose creates it withdraws.
 func (w *work) noteCreates() {
-	if w.hasReturned() && w.holdsAny() && wake(w.tx, resolve.AnyReturn) {
+	if w.restsOnLostHistory() && w.holdsAny() && wake(w.tx, resolve.AnyReturn) {
 		w.hasUnblocked = true
 	}
 	for i := range w.edit.Ops {
-		if op := &w.edit.Ops[i]; op.Create && w.holdsAny() && wake(w.tx, op.Key) {
+		if op := &w.edit.Ops[i]; (op.Create || op.Transfer != nil) && w.holdsAny() && wake(w.tx, op.Key) {
 			w.hasUnblocked = true
 		} else if op.Withdraws() {
 			w.withdraw(*op)
@@ -276,22 +306,29 @@ func (w *work) noteConflicts(effects []lens.Effect) {
 
 // holdIfAwaited turns a rejection for want of a record into a hold, if a held edit would create that record, or if it may yet return.
 func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
-	if problem.Code == lens.RecordMissing {
+	if problem.Code == lens.Forbidden {
+		return w.awaitsUndoneMove(e, problem)
+	} else if problem.Code == lens.RecordMissing {
 		if code := w.holdOfCreate(e, e.missing); code == lens.RuleUndecided {
 			return rejection(code, "it depends on an earlier edit, which the rules cannot judge yet")
 		} else if code != "" {
 			return heldForReturn(problem)
 		}
-	} else if problem.Code == lens.RuleRefused && w.hasPassedRules() {
+	} else if problem.Code == lens.RuleRefused && w.mayPassRulesLater() {
 		e.missing = resolve.AnyReturn
 	}
 	return w.awaitsReturn(e, problem)
 }
 
-// hasPassedRules reports whether the edit says that it was applied before a restore, and the rules are still those of the backup.
-// If they refuse it now, an edit on which it rested may have yet to return.
-func (w *work) hasPassedRules() bool {
-	return w.hasReturned() && resolve.WasApplied(&w.edit.Ops[0]) && !hasNewRules(w.tx.Translator().Catalog(), w.tx.Epoch())
+// mayPassRulesLater reports whether the edit was applied before a restore or has been pending since then, and the rules are still
+// those of the backup. If they refuse it now, an edit on which it rested may have yet to return.
+func (w *work) mayPassRulesLater() bool {
+	if !w.restsOnLostHistory() {
+		return false
+	}
+	op := &w.edit.Ops[0]
+	wasPending := !w.hasReturned() && (op.Again == nil || w.run.Redo != nil)
+	return (wasPending || w.hasReturned() && resolve.WasApplied(op)) && !hasNewRules(w.tx.Translator().Catalog(), w.tx.Epoch())
 }
 
 // hasNewRules reports whether a catalog's rules have changed in an epoch. To confirm a backup's scopes is no change.
@@ -326,7 +363,18 @@ func Held(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 	return func(yield func(uint64, bool) bool) {
 		for row, stored := range v.Rows(HeldRows, heldRow, heldRow+space.Number(after+1)) {
 			r := wire.NewReader(stored)
-			if tried, awaited := r.Uint(), wire.ReadKey(&r); !yield(lastNumber(row), tried != v.Facts().Revision() && awaited != resolve.AnyReturn) {
+			if tried, awaited := r.Uint(), wire.ReadKey(&r); !yield(lastNumber(row), tried != v.Facts().Revision() && tried != noMoreTries && awaited != resolve.AnyReturn) {
+				return
+			}
+		}
+	}
+}
+
+// HeldAfar is [Held], but says of each edit whether it waits for something to return in another space, to which its record has gone.
+func HeldAfar(v *space.View, after uint64) iter.Seq2[uint64, bool] {
+	return func(yield func(uint64, bool) bool) {
+		for row, stored := range v.Rows(HeldRows, heldRow, heldRow+space.Number(after+1)) {
+			if !yield(lastNumber(row), new(wire.NewReader(stored)).Uint() == noMoreTries) {
 				return
 			}
 		}
@@ -399,7 +447,11 @@ func (w *work) redo(bodies wire.Edits) (outcome wire.Outcome) {
 func (w *work) updateKept(kept *Kept, e *edit) {
 	v := e.verdict
 	if lens.IsHold(v.Code, v.Reason) {
-		setWait(w.tx, kept.Position, triedNow(w.tx, kept.Position, w.run.Redo.Revision), e.missing)
+		tried := triedNow(w.tx, kept.Position, w.run.Redo.Revision)
+		if w.run.Redo.Decided != nil && v.Code != lens.RuleUndecided {
+			tried = max(tried, noMoreTries)
+		}
+		setWait(w.tx, kept.Position, tried, e.missing)
 	} else if kept.IsHeld() {
 		w.hasUnblocked = unhold(w.tx, kept) || w.hasUnblocked
 		w.standing.kept, kept.Claims = w.standing.kept-min(uint64(len(kept.Claims)), w.standing.kept), ""

@@ -44,6 +44,9 @@ func MayBeCarried(v *wire.Verdict) bool {
 
 // asVisitor decides an edit of a late run, under a request that has that edit's visit.
 func (w *work) asVisitor(e *edit) Stop {
+	if !w.run.Visits[e.index].Allowed && len(w.tx.Epochs()) > 1 { // its own space may have to hold it
+		return Alone
+	}
 	request, visiting := w.request, *w.request
 	visiting.Visit, w.request = &w.run.Visits[e.index], &visiting
 	defer func() { w.request = request }()

@@ -163,7 +163,7 @@ type Request struct {
 	IsPatient bool
 	// Visit is nil unless the request is one edit whose records the sender has looked for.
 	Visit *Visit
-	// Moved answers the last [MustMove].
+	// Moved answers the last [MustMove] or [MustAsk].
 	Moved Moved
 }
 
@@ -314,6 +314,7 @@ const (
 	Full             // the transaction has as many results as it should hold, and another can decide the rest
 	Alone            // the next edit of a late run must be carried by itself
 	MustMove         // the edit asks for a move of the record in [Reply.Search]: see transfer.go
+	MustAsk          // such an edit is to be held, if its token allows the move
 )
 
 // A Reply answers a [Request].

@@ -28,6 +28,10 @@ type Moved struct {
 	// Digest is the edit's [DigestOf]. A device chooses its numbers, and may give the same to an edit that has passed no rule.
 	// A carrier of release 0.4 gives none, and such a leader reads no further than the refusal.
 	Digest string
+	// MayWait says that the token may write to the whole of every space of the move, so that the edit can be held.
+	MayWait bool
+	// IsUntried says that this only answers a [MustAsk].
+	IsUntried bool
 }
 
 // DigestOf tells an edit of a run from any other with its number, even if their author wants them to be alike.
@@ -48,6 +52,7 @@ func appendMoved(b []byte, m *Moved) []byte {
 	}
 	field := wire.AppendUint(wire.AppendUint(nil, m.Writer), m.Seq)
 	field = wire.AppendString(wire.AppendString(wire.AppendString(field, m.Refusal.Code), m.Refusal.Reason), m.Digest)
+	field = wire.AppendBool(wire.AppendBool(field, m.MayWait), m.IsUntried)
 	return wire.AppendString(wire.AppendUint(b, movedTag), wire.Freeze(field))
 }
 
@@ -56,6 +61,9 @@ func readMoved(field string) Moved {
 	m := Moved{Numbered: lens.Numbered{Writer: r.Uint(), Seq: r.Uint()}, Refusal: lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}}
 	if r.More() {
 		m.Digest = r.Text()
+	}
+	if r.More() {
+		m.MayWait, m.IsUntried = r.Bool(), r.Bool()
 	}
 	return m
 }
@@ -84,6 +92,11 @@ func (w *work) checkTransfer(e *edit, out *resolve.Outcome) *lens.Error {
 	if transfer == nil || out.AppliedAt != nil && out.AppliedAt[len(out.AppliedAt)-1] != 0 {
 		return nil
 	}
+	if w.hasMoved(e) || w.givesWayToLaterMove() {
+		return nil
+	} else if problem := w.checkLostWay(e); problem != nil {
+		return problem
+	}
 	moved, isThere := w.request.Moved, transfer.To == w.tx.Name()
 	switch {
 	case e.hasMoveEnded && moved.Refusal.Code != "" && (!isThere || transfer.CutOff):
@@ -101,14 +114,23 @@ func (w *work) checkTransfer(e *edit, out *resolve.Outcome) *lens.Error {
 	return errMustMove
 }
 
-// rejectTransfer is [work.reject] for an edit that asks for a move. That is never held, since nobody could later say what its token may write.
-func (w *work) rejectTransfer(problem *lens.Error) (*lens.Error, Stop) {
+// rejectTransfer is [work.reject] for an edit that asks for a move. That is held only for what a restore has lost, and only once its
+// carrier has said that its token allows the move, since nobody could say so later.
+func (w *work) rejectTransfer(e *edit, problem *lens.Error) (*lens.Error, Stop) {
 	switch {
 	case problem == errMustMove:
 		w.reply.Search = Search{Named: []lens.Address{seat.Rebase(w.lastOp().Address, w.tx.Name(), "")}}
 		return nil, MustMove
 	case problem.Code == lens.RuleUndecided:
 		problem = &lens.Error{Code: lens.RuleRefused, Reason: problem.Reason}
+	case w.mayHoldMoves():
+		held := w.holdIfAwaited(e, problem)
+		mustWait := held.Code != lens.RuleUndecided && lens.IsHold(held.Code, held.Reason)
+		if mustWait && (w.run.Redo != nil || e.hasAsked && w.request.Moved.MayWait) {
+			return held, NotStopped
+		} else if mustWait && !e.hasAsked {
+			return nil, MustAsk
+		}
 	}
 	if w.isGuest() && w.transfer().To == w.tx.Name() {
 		problem = &lens.Error{Code: problem.Code, Reason: problem.Reason + " (the record is in its new space all the same)"}

@@ -12,12 +12,10 @@ import (
 // If the create is rejected, the seat is unborn, and another record may have the id. The seat then travels with that record, which
 // proves to each space that the id is free.
 
-// Unborn returns the keys of the seats that travel with no record.
-func (p *Parcel) Unborn() (keys []lens.Key) {
+// Seats returns the keys of all the seats, whether or not they have records.
+func (p *Parcel) Seats() (keys []lens.Key) {
 	for _, t := range p.Travellers {
-		if !t.Record.Exists() {
-			keys = append(keys, t.Key)
-		}
+		keys = append(keys, t.Key)
 	}
 	return keys
 }

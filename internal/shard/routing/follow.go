@@ -193,7 +193,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	visit := found.visit(run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next), k.begun.Next <= 1)
 	visit.Renumbered = cursors
 	reply, err := k.send(ctx, found.Space, []Run{renumbered}, &visit)
-	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil && found.isTurnedAway() {
+	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && !found.allowed {
 		// Its author may have had the record, in a history that a restore has lost.
 		if v := reply.Outcomes[0].Verdicts[0]; v.Code == lens.Forbidden && v.At.Position == 0 {
 			found.Space = run.Space

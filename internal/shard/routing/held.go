@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -21,6 +23,16 @@ type keptQuestion struct {
 	Space    string
 	Position uint64
 	Due      bool
+	// Afar counts as due only the edits that [decide.HeldAfar] names.
+	Afar bool `json:",omitempty"`
+}
+
+// dueIn ranges over a space's held edits after a position, and says of each whether it is to be tried.
+func dueIn(v *space.View, after uint64, afar bool) iter.Seq2[uint64, bool] {
+	if afar {
+		return decide.HeldAfar(v, after)
+	}
+	return decide.Held(v, after)
 }
 
 type keptAnswer struct {
@@ -42,7 +54,7 @@ var readKept = query.Read[keptQuestion, keptAnswer]{
 			add(q.Position)
 			return answer, nil
 		}
-		for position, isDue := range decide.Held(v, q.Position) {
+		for position, isDue := range dueIn(v, q.Position, q.Afar) {
 			if isDue {
 				add(position)
 			}
@@ -95,10 +107,10 @@ func (c *Client) Reapply(ctx context.Context, name string, position uint64, clai
 }
 
 // readDue returns the spaces that hold an edit which is due.
-var readDue = query.Read[struct{}, dueSpaces]{Name: "spaces with held edits", Run: func(r *space.Reader, _ struct{}) (due dueSpaces, _ error) {
+var readDue = query.Read[dueQuestion, dueSpaces]{Name: "spaces with held edits", Run: func(r *space.Reader, q dueQuestion) (due dueSpaces, _ error) {
 	due.Revision = r.Facts().Revision()
 	for name := range r.SpacesWith(decide.HeldRows) {
-		for _, isDue := range decide.Held(r.Space(name), 0) {
+		for _, isDue := range dueIn(r.Space(name), 0, q.Afar) {
 			if isDue {
 				due.Spaces = append(due.Spaces, name)
 				break
@@ -107,6 +119,10 @@ var readDue = query.Read[struct{}, dueSpaces]{Name: "spaces with held edits", Ru
 	}
 	return due, nil
 }}
+
+type dueQuestion struct {
+	Afar bool `json:",omitempty"`
+}
 
 type dueSpaces struct {
 	Revision uint64
@@ -121,7 +137,7 @@ func (c *Client) HeldDue(ctx context.Context) (names []string, _ error) {
 		} else if err := c.inform(ctx, shard, c.Revision()); err != nil {
 			return nil, err
 		}
-		due, err := Ask(ctx, c, shard, readDue, struct{}{})
+		due, err := Ask(ctx, c, shard, readDue, dueQuestion{})
 		if err != nil {
 			return nil, err
 		}
@@ -133,8 +149,16 @@ func (c *Client) HeldDue(ctx context.Context) (names []string, _ error) {
 // RetryHeld has the shards that this node leads decide their held edits again whenever those are due, until ctx ends.
 func (c *Client) RetryHeld(ctx context.Context, decider *decide.Decider, logger *slog.Logger) {
 	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none that was due
-	stopped := stops{}
-	for pause.For(ctx, catalogPoll) {
+	stopped, stoppedAfar := newStops(false), newStops(true)
+	for triedAfar := time.Now(); pause.For(ctx, catalogPoll); {
+		if time.Since(triedAfar) > afarInterval(c.node.Identity().Epoch) {
+			for shard := range uint32(c.Count()) {
+				if c.node.Leads(shard) {
+					_, _ = c.releaseHeld(ctx, shard, stoppedAfar) // they are tried again anyway
+				}
+			}
+			triedAfar = time.Now()
+		}
 		for shard := range uint32(c.Count()) {
 			if now := c.now(shard); !c.node.Leads(shard) {
 				delete(settled, now)
@@ -148,17 +172,28 @@ func (c *Client) RetryHeld(ctx context.Context, decider *decide.Decider, logger 
 	}
 }
 
-// ReleaseHeld goes once through a shard's held edits. If none was due, it returns the revision at which that was so.
-func (c *Client) ReleaseHeld(ctx context.Context, shard uint32) (settled uint64, _ error) {
-	return c.releaseHeld(ctx, shard, stops{})
+// afarInterval returns how often the held edits are tried whose records have left. Most devices return soon after a restore, and each
+// try costs two commits. So it is a hundredth of the age of the epoch, which is named by its time, within limits.
+func afarInterval(epoch uint64) time.Duration {
+	return min(max(time.Since(time.UnixMilli(int64(epoch)))/100, 5*time.Second), time.Hour)
 }
 
-// stops has, by space, the position of the held edit at which a failure has ended the last try.
-type stops map[string]uint64
+// ReleaseHeld goes once through a shard's held edits. If none was due, it returns the revision at which that was so.
+func (c *Client) ReleaseHeld(ctx context.Context, shard uint32) (settled uint64, _ error) {
+	return c.releaseHeld(ctx, shard, newStops(false))
+}
+
+// stops has, by space, the position of the held edit at which a failure has ended the last try. afar is that of [keptQuestion].
+type stops struct {
+	at   map[string]uint64
+	afar bool
+}
+
+func newStops(afar bool) stops { return stops{map[string]uint64{}, afar} }
 
 func (c *Client) releaseHeld(ctx context.Context, shard uint32, stopped stops) (settled uint64, trouble error) {
 	step, cancel := context.WithTimeout(ctx, stepTimeout)
-	due, err := Ask(step, c, shard, readDue, struct{}{})
+	due, err := Ask(step, c, shard, readDue, dueQuestion{stopped.afar})
 	if cancel(); err != nil || len(due.Spaces) == 0 {
 		return due.Revision, err
 	}
@@ -171,13 +206,13 @@ func (c *Client) releaseHeld(ctx context.Context, shard uint32, stopped stops) (
 // releaseIn goes through a space's due edits, and passes over any whose record is in a space that is out of service.
 // After any other failure it stops, since that may have taken long, and its next call begins behind that edit.
 func (c *Client) releaseIn(ctx context.Context, name string, stopped stops) (trouble error) {
-	after := stopped[name]
-	for delete(stopped, name); ; {
-		last, err := c.releaseSome(ctx, name, after)
+	after := stopped.at[name]
+	for delete(stopped.at, name); ; {
+		last, err := c.releaseSome(ctx, keptQuestion{Space: name, Position: after, Due: true, Afar: stopped.afar})
 		if trouble = cmp.Or(err, trouble); last == 0 {
 			return trouble
 		} else if after = last; err != nil && !space.Is(err, space.ErrQuarantined) {
-			stopped[name] = after
+			stopped.at[name] = after
 			return err
 		}
 	}
@@ -185,10 +220,10 @@ func (c *Client) releaseIn(ctx context.Context, name string, stopped stops) (tro
 
 // releaseSome decides again the first edits that are due in a space after a position, as long as they have one caller.
 // It returns the position of the last that it has tried, or 0.
-func (c *Client) releaseSome(ctx context.Context, name string, after uint64) (last uint64, _ error) {
+func (c *Client) releaseSome(ctx context.Context, q keptQuestion) (last uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	due, err := c.kept(ctx, keptQuestion{Space: name, Position: after, Due: true})
+	due, err := c.kept(ctx, q)
 	if err != nil || len(due) == 0 {
 		return 0, err
 	}
@@ -197,8 +232,13 @@ func (c *Client) releaseSome(ctx context.Context, name string, after uint64) (la
 		due = due[:n]
 	}
 	s := Submission{Subject: by.Subject, Author: by.Author, Caller: t.Catalog().Head(), Claims: by.Claims, Admin: by.Admin}
+	// A move is held only if its token could write to the whole of its spaces, and it moves between no others.
+	s.CanMove = func(string) bool { return true }
+	s.CanWrite = func(name string) bool {
+		return slices.ContainsFunc(due, func(k *decide.Kept) bool { return k.CouldWrite(name) })
+	}
 	for _, kept := range due {
-		run := kept.Again(name, t, true)
+		run := kept.Again(q.Space, t, true)
 		if err := c.skipApplied(ctx, &run); err != nil && s.Runs == nil {
 			return kept.Position, err
 		} else if err != nil {

@@ -301,7 +301,7 @@ func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (d
 	err = m.leader.DoRegardless(ctx, shard, parcel.From, func(tx *lead.Tx) error {
 		if done = (Departure{}); tx.Epoch() == parcel.Epoch { // otherwise the destination may since have lost its reply
 			done = Departure{move.Finish(tx, answer.Reply), answer.Arrived}
-			ordering = decide.Farewell(tx, parcel.Unborn())
+			ordering = decide.Farewell(tx, parcel.Seats())
 		}
 		return nil
 	})

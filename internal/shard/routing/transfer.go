@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 // A queuedMove is what a [moveOrder] has besides, if an edit asks for it.
 type queuedMove struct {
 	// Edit must have no verdict, or a slow twin of its carrier could move the record after its device was told otherwise.
-	// It is zero if an admin applies the edit again.
+	// It is zero if the edit was kept, and is decided again.
 	Edit lens.Numbered
 	// Obstacle, unless it is nil, refuses the move unless that has happened already.
 	Obstacle *lens.Error
@@ -41,7 +42,7 @@ var transferCodes = map[move.Obstacle]lens.Code{move.IDTaken: lens.IDTaken, move
 // transfer has the record of the next edit moved, and notes how that has ended. It notes nothing if the edit must be tried again.
 func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
 	run := &k.rest[0]
-	op, body, err := transferOp(run)
+	op, moved, err := k.untriedMove()
 	if err != nil {
 		return err
 	}
@@ -53,7 +54,8 @@ func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
 	delete(k.itineraries, run.Space) // its visits to the record are about to fail
 	order := k.orderFor(run, op, places[0].Space)
 	end := func(refusal lens.Error) {
-		k.moved = decide.Moved{Numbered: lens.Numbered{Writer: run.Writer, Seq: run.Seq}, Digest: decide.DigestOf(run, body), Refusal: refusal}
+		moved.Refusal, moved.IsUntried = refusal, false
+		k.moved = moved
 	}
 	if order.From == order.To { // it has never left, or has come back
 		end(lens.Error{})
@@ -72,6 +74,17 @@ func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
 	}
 	end(refusalOf(&answer))
 	return nil
+}
+
+// untriedMove returns the last op of the next edit, and what can be said of its move before that is tried.
+func (k *carrier) untriedMove() (*lens.Op, decide.Moved, error) {
+	run := &k.rest[0]
+	op, body, err := transferOp(run)
+	if err != nil {
+		return nil, decide.Moved{}, err
+	}
+	mayWait := k.mayMove(run.Space, op.Transfer.To) == nil && k.mayMove(op.Transfer.After...) == nil
+	return op, decide.Moved{Numbered: lens.Numbered{Writer: run.Writer, Seq: run.Seq}, Digest: decide.DigestOf(run, body), MayWait: mayWait, IsUntried: true}, nil
 }
 
 // transferOp returns the last op of a run's first edit, and that edit's body.
@@ -102,14 +115,17 @@ func (k *carrier) orderFor(run *Run, op *lens.Op, found string) moveOrder {
 		Key:       decide.ProgramOf(k.Subject, fmt.Sprintf("queued move %d %d", key.Writer, key.Seq)),
 		Addresses: wire.AppendList(nil, []lens.Address{{Key: op.Key}}, wire.AppendAddress), Queued: &queuedMove{},
 	}
+	sentTo := run.Space
 	if run.Redo == nil {
 		order.Queued.Edit = lens.Numbered{Writer: run.Writer, Seq: run.Seq}
+	} else if run.Redo.Held {
+		sentTo = cmp.Or(run.Redo.Via, sentTo)
 	}
 	switch {
 	case found == transfer.To: // all that may be left is to cut off the space that it has come from
-		order.From = run.Space
+		order.From = sentTo
 		order.Queued.Obstacle = &lens.Error{Code: lens.RecordMissing, Reason: "the record has come by way of another space, so nobody has been cut off"}
-	case found != run.Space && !slices.Contains(transfer.After, found):
+	case found != sentTo && !slices.Contains(transfer.After, found):
 		order.Queued.Obstacle = &lens.Error{Code: lens.RecordMissing, Reason: "the record has meanwhile been moved to another space"}
 	default:
 		order.Queued.Obstacle = k.mayMove(found)

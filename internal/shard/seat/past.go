@@ -63,6 +63,16 @@ func (p Past) Exits() map[string]uint64 {
 	return exits
 }
 
+// ExitsTo returns the positions at which the seat began to leave one space for another that it has left since.
+func (p Past) ExitsTo(from, to string) (positions []uint64) {
+	for i := 1; i < len(p); i++ {
+		if p[i-1].space == from && p[i].space == to {
+			positions = append(positions, p[i-1].position)
+		}
+	}
+	return positions
+}
+
 // Spaces returns those that the seat has left, each once, oldest first.
 func (p Past) Spaces() (spaces []string) {
 	for _, e := range p {

@@ -119,7 +119,7 @@ func (p *Planner) read(key lens.Key) *record {
 	if !whole.Exists() {
 		return nil
 	}
-	r := &record{Key: key, Past: p.redactedPast(whole.Past()), now: p.redact(whole.Record.Clone())}
+	r := &record{Key: key, Past: p.redactedPast(whole.Logged()), now: p.redact(whole.Record.Clone())}
 	if p.mayPredateUpgrade(r) {
 		p.recall(r)
 	}
