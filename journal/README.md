@@ -370,3 +370,5 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Correcting a write that a wrong lens misled](correcting-a-misled-write.md)
 - [One check after every write](one-check-after-every-write.md)
 - [Moves that return after a restore](order-of-return-for-moves.md)
+- [The PostgreSQL source checks before it touches, and deletes only on proof](source-checks-the-database.md)
+- [The PostgreSQL source compares when in doubt](source-compares-when-in-doubt.md)

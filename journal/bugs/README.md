@@ -1612,3 +1612,36 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A revert missed the edits of a device whose clock was ahead](revert-misses-a-device-whose-clock-is-ahead.md)
 - [After a restore, former holders were read in the order in which devices came back](tenures-are-read-in-the-order-of-return.md)
 - [After a restore, a crew's work was rejected if it returned before the move that had brought its job](work-is-rejected-before-its-job-has-moved-again.md)
+- [The PostgreSQL source became the synchronous standby, and stopped every commit](source-becomes-the-synchronous-standby.md)
+- [A row that the database had deleted came back with its restored parent](source-deleted-row-comes-back.md)
+- [Write-back garbled times and bytes, and an array of boxes was cut at its commas](source-garbles-times-and-bytes.md)
+- [A restarted source deleted the records of a half-reloaded table](source-half-reloaded-table.md)
+- [A child that was hidden or elsewhere when it was made never became a row](source-hidden-child-never-becomes-a-row.md)
+- [The source lost deletes once the log was trimmed](source-loses-deletes-in-a-trimmed-log.md)
+- [A migration of the database made the source delete every record](source-migration-deletes-every-record.md)
+- [A field that is computed from another record was never written back](source-misses-computed-fields.md)
+- [What a trigger kept did not come round](source-misses-what-a-trigger-keeps.md)
+- [A move that could not be written back was not listed](source-move-is-not-written-back.md)
+- [A name or a setting of the database stopped the source](source-names-and-settings-stop-it.md)
+- [A record with a row's id in another space changed that row](source-namesake-changes-a-row.md)
+- [A transaction that was held and then refused was never sent again](source-never-resends-a-held-edit.md)
+- [An unlogged partition, or one with another identity, lost changes](source-odd-partition-loses-changes.md)
+- [One id, byte or long key stopped all of the source's work](source-odd-text-stops-everything.md)
+- [The database's older reassignment undid a dispatcher's move, and nobody was told](source-overrules-a-move-untold.md)
+- [Starting the PostgreSQL source made the database's own updates fail](source-publication-breaks-updates.md)
+- [One space in quarantine stopped the source for all](source-quarantine-stops-all-spaces.md)
+- [A source that started as new said nothing of records that had no row](source-records-with-no-row-are-unlisted.md)
+- [After a restore, a refused edit made the source repeat a device's work](source-refused-part-repeats-a-devices-work.md)
+- [A slot that was made again or advanced skipped changes](source-remade-slot-skips-changes.md)
+- [A renamed table was copied as new](source-renamed-table-is-copied-as-new.md)
+- [Renumbering rows under a deferrable key deleted their records](source-renumbering-deletes-records.md)
+- [An amendment that was repeated after a restore left the row wrong](source-repeated-amendment-leaves-a-row-wrong.md)
+- [A time in the hour that the clocks repeat froze its row](source-repeated-hour-freezes-a-row.md)
+- [A row that write-back deleted came back without the database's own columns](source-restored-row-lacks-columns.md)
+- [A move wrote the wrong region and crew](source-splits-a-space-wrongly.md)
+- [A transaction across many spaces was split in each](source-splits-a-wide-transaction.md)
+- [Records stayed stale after changes that the stream lacks](source-stale-after-unstreamed-changes.md)
+- [A sum doubled if an admin applied the source's rejected edit](source-sum-doubles-when-an-admin-applies.md)
+- [After a restore, write-back took a row's sum backwards](source-sum-goes-back-after-a-restore.md)
+- [An upgraded source doubled the edits that were waiting after a restore](source-upgrade-doubles-waiting-edits.md)
+- [Write-back put a stand-in over the database's value](source-writes-a-stand-in.md)

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -50,26 +49,6 @@ func (c *Client) Record(ctx context.Context, space, collection, id string, versi
 		err = nil
 	}
 	return record, momentOf(header), err
-}
-
-// maxHops bounds the search for a record that has moved.
-const maxHops = 64
-
-// Locate reads a record in a space, or wherever it has moved from there. It returns nil, and no error, if the version shows none.
-func (c *Client) Locate(ctx context.Context, space, collection, id string, version uint32) (_ model.Document, in string, _ Moment, _ error) {
-	for range maxHops {
-		path := fmt.Sprintf("%s?version=%d", spacePath(space, "records", collection, id), version)
-		record, header, err := call[model.Document](ctx, c, http.MethodGet, path, nil)
-		if !Is(err, model.NoRecord) {
-			return record, space, momentOf(header), err
-		}
-		problem, _ := errors.AsType[*model.Problem](err)
-		if problem.MovedTo == "" {
-			return nil, space, momentOf(header), nil
-		}
-		space = problem.MovedTo
-	}
-	return nil, space, Moment{}, model.Unavailable.With("%s %.80q keeps moving", collection, id)
 }
 
 // DeletedRecord reads a record that is deleted, or hidden with a deleted parent. For any other, a [model.NoRecord] says what it is.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,10 +57,10 @@ func newSourceCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint32Var(&s.Version, "version", 0, "the version whose fields the columns fill")
 	flags.StringVar(&s.URL, "from", "", "the database's `URL` (SHAPESHIFT_FROM); PGPASSWORD and its like work too")
-	flags.StringSliceVar(&s.Tables, "table", nil, "`table=collection`, or table=collection.list, for each table to follow")
+	flags.Var((*sqlNames)(&s.Tables), "table", "`table=collection`, or table=collection.list, for each table to follow")
 	flags.StringArrayVar(&s.Spaces, "space", nil, "the `space` of each row, such as 'north:{crew}'; or table=space for one table")
-	flags.StringSliceVar(&s.Columns, "column", nil, "`table.column=field` where the names differ, or table.column= to leave one out")
-	flags.StringSliceVar(&s.WriteBack, "write-back", nil, "the `columns` that take changes from the cluster, such as status or parts.qty")
+	flags.Var((*sqlNames)(&s.Columns), "column", "`table.column=field` where the names differ, or table.column= to leave one out")
+	flags.Var((*sqlNames)(&s.WriteBack), "write-back", "the `columns` that take changes from the cluster, such as status or parts.qty")
 	flags.StringVar(&zone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/London")
 	flags.StringVar(&backups, "backups", "", "the `location` of the oldest backup that you may restore, so that earlier changes can be forgotten")
 	flags.StringVar(&listen, "metrics", "", "the `address` at which to serve /metrics, such as 127.0.0.1:7410")
@@ -68,6 +70,20 @@ func newSourceCommand() *cobra.Command {
 	r.bind(cmd)
 	return newGroup("source", "Make another database the system of record", cmd)
 }
+
+// sqlNames is a flag that takes a list, whose items keep the quotes that a name has in SQL.
+type sqlNames []string
+
+var sqlItem = regexp.MustCompile(`(?:"[^"]*"|[^,])+`)
+
+func (n *sqlNames) Set(list string) error {
+	*n = append(*n, sqlItem.FindAllString(list, -1)...)
+	return nil
+}
+
+func (n *sqlNames) String() string { return strings.Join(*n, ",") }
+
+func (*sqlNames) Type() string { return "strings" }
 
 // oldestBackup returns when a backup began, or the first restore point of a continuous one.
 func oldestBackup(ctx context.Context, location string) (time.Time, error) {

@@ -3,10 +3,9 @@ package source
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -17,7 +16,8 @@ const (
 	beatEvery = 2 * time.Second
 	// measureEvery is how often it reports its status and looks for amendments, and trimEvery how often it trims the journal.
 	measureEvery, trimEvery = time.Second, 10 * time.Minute
-	// mapEvery is how often it looks for changed columns, partitions and publications, which the stream shows late or never.
+	// mapEvery is how often it looks for what nothing tells it of: changed columns, partitions and publications, lines that an operator
+	// has deleted, and the end of a quarantine or of a hold.
 	mapEvery = 5 * time.Second
 	// clockSlack is how far the clocks of the database and of a backup's machine may differ.
 	clockSlack = time.Hour
@@ -29,10 +29,13 @@ func (r *session) doChores(ctx context.Context) error {
 		every time.Duration
 		do    func(context.Context) error
 	}{
-		{&r.beaten, beatEvery, func(ctx context.Context) error { return r.emit(ctx, "") }},
+		{&r.beaten, beatEvery, r.beat},
 		{&r.measured, measureEvery, r.measure},
 		{&r.checked, measureEvery, r.followAmendments},
-		{&r.mapped, mapEvery, r.checkColumns},
+		{&r.mapped, mapEvery, r.checkTables},
+		{&r.released, mapEvery, r.releaseKept},
+		{&r.resumed, mapEvery, r.resumeWaiting},
+		{&r.asked, mapEvery, r.followHeld},
 		{&r.trimmed, trimEvery, r.trimJournal},
 	} {
 		if time.Since(*chore.last) < chore.every {
@@ -42,22 +45,42 @@ func (r *session) doChores(ctx context.Context) error {
 		}
 		*chore.last = time.Now()
 	}
-	if err := r.retryRefused(ctx); err != nil {
+	if err := r.compareDoubted(ctx); err != nil {
+		return err
+	} else if err := r.retryRefused(ctx); err != nil {
 		return err
 	}
 	return r.retryHeld(ctx)
 }
 
+// beat stores how far the stream has been followed, and only then lets the slot go there.
+func (r *session) beat(ctx context.Context) error {
+	c := r.begin()
+	c.saveState()
+	c.queue(emitMessage, r.Name, "")
+	if err := c.do(ctx); err != nil {
+		return err
+	}
+	r.stream.confirm(r.state.Confirmed)
+	return nil
+}
+
+const emitMessage = "SELECT pg_logical_emit_message(true, $1, $2::text)"
+
 // emit commits a message, which the stream brings after all that has been committed so far.
 func (r *session) emit(ctx context.Context, barrier string) error {
-	_, err := r.conn.Exec(ctx, "SELECT pg_logical_emit_message(true, $1, $2::text)", r.Name, barrier)
+	_, err := r.conn.Exec(ctx, emitMessage, r.Name, barrier)
 	return err
 }
 
 func (r *session) measure(ctx context.Context) error {
+	if r.isNew {
+		return nil
+	}
 	err := r.conn.QueryRow(ctx, r.sql(`SELECT (SELECT count(*) FROM @.problems WHERE reason <> ''), pg_total_relation_size('@.journal'),
+		EXISTS (SELECT FROM @.verdicts UNION ALL SELECT FROM @.problems WHERE kind = 'undecided'),
 		coalesce((SELECT (pg_current_wal_lsn() - restart_lsn)::bigint FROM pg_replication_slots WHERE slot_name = $1), 0)`), r.slot).
-		Scan(&r.status.Problems, &r.status.JournalBytes, &r.status.SlotBytes)
+		Scan(&r.status.Problems, &r.status.JournalBytes, &r.hasVerdicts, &r.status.SlotBytes)
 	if err != nil {
 		return err
 	}
@@ -65,16 +88,18 @@ func (r *session) measure(ctx context.Context) error {
 	return nil
 }
 
-func (r *session) checkColumns(ctx context.Context) error {
-	tables, err := mapTables(ctx, r.conn, r.Source, r.catalog, r.version)
+// checkTables returns [errColumnsChanged] unless the tables are still as they were mapped. It takes up the changes that do not matter to records.
+func (r *session) checkTables(ctx context.Context) error {
+	tables, err := r.inspect(ctx)
 	if err != nil {
 		return err
-	}
-	isPublished, err := r.isPublished(ctx)
-	if err == nil && (!isPublished || tables.signature() != r.state.Signature) {
+	} else if tables.signature() != r.tables.signature() {
 		return errColumnsChanged
 	}
-	return err
+	for i, t := range r.tables {
+		t.unreferenced, t.restorable = tables[i].unreferenced, tables[i].restorable
+	}
+	return nil
 }
 
 // followAmendments compares every record with its row after a lens has been amended, since that changes views with no edit.
@@ -87,28 +112,29 @@ func (r *session) followAmendments(ctx context.Context) error {
 		return err
 	}
 	amends := func(e schema.Entry) bool { return e.Revision > r.state.Revision && e.Amends() }
+	c := r.begin()
 	if slices.ContainsFunc(published.Entries, amends) {
 		for name := range r.spaces {
-			if err := r.sweep(ctx, name, false); err != nil {
-				return err
-			}
+			r.doubt(name)
 		}
+		c.saveSpaces(slices.Collect(maps.Keys(r.spaces)))
 	}
 	r.state.Revision = published.Revision
-	return r.saveNow(ctx)
+	c.saveState()
+	return c.do(ctx)
 }
 
-// trimJournal forgets the batches that every backup has.
+// trimJournal forgets the batches that every backup has, and the refused edits that the cluster has long forgotten.
 func (r *session) trimJournal(ctx context.Context) error {
-	if r.OldestBackup == nil {
-		return nil
+	if _, err := r.conn.Exec(ctx, r.sql("DELETE FROM @.verdicts WHERE NOT is_held AND since < now() - interval '1 year'")); err != nil || r.OldestBackup == nil {
+		return err
 	}
 	began, err := r.OldestBackup(ctx)
 	if err != nil {
 		r.Observer.Trouble(fmt.Errorf("the journal is not trimmed: %w", err))
 		return nil
 	}
-	_, err = r.conn.Exec(ctx, r.sql("DELETE FROM @.journal WHERE sent < $1"), began.Add(-clockSlack))
+	_, err = r.conn.Exec(ctx, r.sql("DELETE FROM @.journal WHERE sent < $1 AND number < ALL (SELECT number FROM @.journal WHERE sent IS NULL)"), began.Add(-clockSlack))
 	return err
 }
 
@@ -117,8 +143,8 @@ func (r *session) retryHeld(ctx context.Context) error {
 	for began := time.Now(); time.Since(began) < tick/2; {
 		due, err := r.dueProblems(ctx, toCluster)
 		var events []event
-		for _, p := range due {
-			events = append(events, event{table: r.tables.named(p.table), action: retried, id: p.id})
+		for _, k := range due {
+			events = append(events, event{table: r.tables.named(k.table), action: retried, id: k.id})
 		}
 		if err != nil || len(events) == 0 {
 			return err
@@ -135,17 +161,12 @@ func (r *session) retryRefused(ctx context.Context) error {
 		return nil
 	}
 	due, err := r.dueProblems(ctx, toDatabase)
-	for _, p := range due {
-		r.back.next.add(p.key, changed{})
+	for _, k := range due {
+		r.back.next.leads.add(k, lead{})
 	}
 	return err
 }
 
-func (r *session) dueProblems(ctx context.Context, kind problemKind) ([]problem, error) {
-	rows, _ := r.conn.Query(ctx, r.sql(`SELECT "table", id FROM @.problems WHERE kind = $1 AND retry <= now() AND "table" = ANY($2) ORDER BY retry LIMIT $3`),
-		kind, r.tables.names(), roundRecords)
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (p problem, _ error) {
-		err := row.Scan(&p.table, &p.id)
-		return p, err
-	})
+func (r *session) dueProblems(ctx context.Context, kind problemKind) ([]key, error) {
+	return r.queryKeys(ctx, `SELECT "table", id FROM @.problems WHERE kind = $1 AND retry <= now() AND "table" = ANY($2) ORDER BY retry LIMIT $3`, kind, r.tables.names(), roundRecords)
 }

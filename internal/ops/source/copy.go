@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,9 +16,43 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 )
 
-// copyTables makes a new slot, and sends whatever differs between the shadows and the tables as they were at its start.
+// A mark is how a table was stored and published when it was last copied.
+type mark struct {
+	Files       string `json:"files"`
+	Publication string `json:"publication"`
+}
+
+// marks has them by collection.
+func (m mapping) marks() map[string]mark {
+	marks := map[string]mark{}
+	for _, t := range m {
+		marks[t.shape.Name] = mark{t.files, t.publication}
+	}
+	return marks
+}
+
+// checkCopy tries all that a copy needs of either side, and changes nothing.
+func (r *session) checkCopy(ctx context.Context) error {
+	for _, t := range r.tables {
+		if _, err := r.conn.Exec(ctx, t.selectUsed()+" LIMIT 0"); isFinal(err) {
+			return refuse("%v. The source must be able to read every row of %s, so grant it SELECT, and BYPASSRLS if that has row-level security", err, t.name)
+		} else if err != nil {
+			return err
+		}
+	}
+	if _, err := r.heads(ctx); err != nil {
+		return err
+	}
+	return r.checkRoomForSlot(ctx)
+}
+
+func (t *table) selectUsed() string {
+	return "SELECT " + joined(t.used, "%s", ", ") + " FROM " + t.name
+}
+
+// copyTables sends whatever differs between the shadows and the tables as they were at one point of the stream, which then goes on from there.
 // If it is cut short it begins again, and the rows that it had sent then make no difference.
-func (r *session) copyTables(ctx context.Context, s *stream) error {
+func (r *session) copyTables(ctx context.Context) error {
 	r.Observer.Say("copying " + strings.Join(r.tables.names(), ", "))
 	heads, err := r.heads(ctx)
 	if err != nil {
@@ -26,35 +61,18 @@ func (r *session) copyTables(ctx context.Context, s *stream) error {
 		return err
 	} else if err := r.findRecords(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
-	} else if err := r.publish(ctx); err != nil {
-		return err
-	} else if _, err := r.conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", r.slot); err != nil {
-		return err
-	} else if err := s.conn.Exec(ctx, "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").Close(); err != nil {
-		return err
 	}
-	options := pglogrepl.CreateReplicationSlotOptions{Mode: pglogrepl.LogicalReplication, SnapshotAction: "USE_SNAPSHOT"}
-	if _, err := pglogrepl.CreateReplicationSlot(ctx, s.conn, r.slot, "pgoutput", options); err != nil {
-		return fmt.Errorf("making the replication slot: %w", err)
-	}
-	c := copying{session: r, stream: s, seen: map[xxh3.Uint128]bool{}}
-	if err := c.count(ctx); err != nil {
-		return err
-	}
-	for _, t := range r.tables {
-		if err := c.copyRows(ctx, t); err != nil {
+	c := copying{session: r, seen: map[xxh3.Uint128]bool{}}
+	for _, stage := range []func(context.Context) error{c.open, c.lock, c.count, c.copyAll, c.unlock, c.removeAllOthers} {
+		if err := stage(ctx); err != nil {
 			return err
 		}
 	}
-	for _, t := range slices.Backward(r.tables) {
-		if err := c.removeOthers(ctx, t); err != nil {
-			return err
-		}
-	}
-	if err := s.conn.Exec(ctx, "COMMIT").Close(); err != nil {
+	if err := r.compareAfterCopy(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
 	}
-	r.state.IsCopied, r.state.Place, r.found = true, place{}, nil
+	r.state.Signature, r.state.Marks, r.state.WrittenBack, r.state.IsCopied = r.tables.signature(), r.tables.marks(), r.tables.writtenBack(), true
+	r.state.Confirmed, r.state.Place, r.found = c.point, place{}, nil
 	return r.saveNow(ctx)
 }
 
@@ -77,7 +95,7 @@ func (r *session) skipEarlierEdits(ctx context.Context, heads map[string]string)
 		return nil
 	}
 	for name, cursor := range heads {
-		r.space(name).Cursor = cursor
+		r.space(name).Cursor, r.space(name).IsOlder = cursor, true
 	}
 	epoch, err := r.epoch(ctx)
 	if err != nil {
@@ -90,53 +108,24 @@ func (r *session) skipEarlierEdits(ctx context.Context, heads map[string]string)
 	return c.do(ctx)
 }
 
-// isPublished reports whether the publication has every change to just these tables. PostgreSQL 14 has no column for row filters.
-func (r *session) isPublished(ctx context.Context) (bool, error) {
-	var published []string
-	err := r.conn.QueryRow(ctx, `SELECT ARRAY(SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables t
-			WHERE t.pubname = p.pubname AND to_jsonb(t) ->> 'rowfilter' IS NULL)
-		FROM pg_publication p WHERE pubname = $1 AND pubviaroot AND pubinsert AND pubupdate AND pubdelete AND pubtruncate`, r.Name).Scan(&published)
-	if err == pgx.ErrNoRows {
-		return false, nil
-	}
-	return slices.Equal(slices.Sorted(slices.Values(published)), slices.Sorted(slices.Values(r.tables.names()))), err
-}
-
-// checkNoneEmptied keeps a copy that nobody has asked for from deleting all of a table's records, as after a TRUNCATE that it would skip.
-func (r *session) checkNoneEmptied(ctx context.Context) error {
-	for _, t := range r.tables {
-		var isEmptied bool
-		query := r.sql(`SELECT EXISTS (SELECT FROM @.shadows WHERE "table" = $1 AND strpos(data, $2) > 0)`) + " AND NOT EXISTS (SELECT FROM " + t.name + ")"
-		if err := r.conn.QueryRow(ctx, query, t.name, encode(lifeOf)+":"+encode(live)).Scan(&isEmptied); err != nil {
-			return err
-		} else if isEmptied {
-			return errTruncated(t)
-		}
+func (m mapping) checkTruncate(message *pglogrepl.TruncateMessage) error {
+	if t := m.find(func(t *table) bool { return slices.Contains(message.RelationIDs, t.oid) }); t != nil {
+		return errTruncated(t, "has been truncated")
 	}
 	return nil
 }
 
-func errTruncated(t *table) error {
-	return refuse("%s has been truncated or emptied. Once it has the rows that it should, start once with --copy-again, which deletes the records of all others", t.name)
+func errTruncated(t *table, how string) error {
+	return refuse("%s %s. Once it has the rows that it should, start once with --copy-again, which deletes the records of all others", t.name, how)
 }
 
-// publish leaves alone a publication that will do, so that the tables' owner can make it for the source.
-func (r *session) publish(ctx context.Context) error {
-	isPublished, err := r.isPublished(ctx)
-	if err != nil || isPublished {
-		return err
-	}
-	statement := fmt.Sprintf("DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %[1]s FOR TABLE %s WITH (publish_via_partition_root)", r.schema, strings.Join(r.tables.names(), ", "))
-	if _, err = r.conn.Exec(ctx, statement); isFinal(err) {
-		return refuse("%v. Have the tables' owner run: %s", err, statement)
-	}
-	return err
-}
-
-// A copying is one reading of the tables.
+// A copying is one reading of the tables. It takes a row's absence for a delete only on two proofs: that its snapshot sees the table's
+// present files, and that no TRUNCATE has come since the operator last accepted the tables.
 type copying struct {
 	*session
-	stream      *stream
+	// point is where the snapshot stands in the stream, and isWhole says that the stream has been read up to there.
+	point       pglogrepl.LSN
+	isWhole     bool
 	rows, total uint64
 	// seen has a hash of each row's key.
 	seen map[xxh3.Uint128]bool
@@ -144,24 +133,78 @@ type copying struct {
 
 func hashOf(t *table, id string) xxh3.Uint128 { return xxh3.HashString128Seed(id, uint64(t.oid)) }
 
+func (c *copying) open(ctx context.Context) (err error) {
+	if c.point, err = c.takeSnapshot(ctx); err != nil {
+		return err
+	} else if c.state.Confirmed != 0 {
+		c.isWhole, err = c.checkNoneTruncated(ctx, c.point)
+		return err
+	}
+	c.state.Confirmed, c.state.System, c.state.Marks = c.point, c.system, c.tables.marks()
+	return c.saveNow(ctx)
+}
+
+// lock keeps the tables from being rewritten, and checks that none has been since it was mapped: to an older snapshot it would look empty.
+// It gives up long before PostgreSQL would end somebody's transaction for a deadlock.
+func (c *copying) lock(ctx context.Context) error {
+	statements := []string{"SET LOCAL lock_timeout = '100ms'"}
+	for _, t := range c.tables {
+		statements = append(statements, t.selectUsed()+" LIMIT 0")
+	}
+	if _, err := c.stream.exec(ctx, strings.Join(statements, "; ")).ReadAll(); err != nil {
+		return fmt.Errorf("waiting to read the tables: %w", err)
+	}
+	return c.checkTables(ctx)
+}
+
+var errGaveWay = errors.New("a change to the tables is waiting for the source's copy, which gives way and begins again")
+
+// giveWay ends the copy if somebody waits for its locks, since all other users of that table then wait too.
+func (c *copying) giveWay(ctx context.Context) error {
+	var isInTheWay bool
+	err := c.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND $1 = ANY(pg_blocking_pids(pid)))", int32(c.stream.conn.PID())).Scan(&isInTheWay)
+	if err == nil && isInTheWay {
+		return errGaveWay
+	}
+	return err
+}
+
+// hasNewFiles reports whether a table may have been truncated, rewritten or replaced since it was last copied.
+func (c *copying) hasNewFiles(t *table) bool { return c.state.Marks[t.shape.Name].Files != t.files }
+
+// count also stops at a table that has been left with no rows in a way that the stream does not show, as by truncating each partition.
 func (c *copying) count(ctx context.Context) error {
 	for _, t := range c.tables {
-		results, err := c.stream.conn.Exec(ctx, "SELECT count(*) FROM "+t.name).ReadAll()
+		results, err := c.stream.exec(ctx, "SELECT count(*) FROM "+t.name).ReadAll()
 		if err != nil {
 			return err
 		}
 		count, _ := strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64)
-		c.total += count
+		if c.total += count; count > 0 || !c.hasNewFiles(t) {
+			continue
+		}
+		var hadRows bool
+		query := c.sql(`SELECT EXISTS (SELECT FROM @.shadows WHERE "table" = $1 AND strpos(data, $2) > 0)`)
+		if err := c.conn.QueryRow(ctx, query, t.name, liveInJSON).Scan(&hadRows); err != nil {
+			return err
+		} else if hadRows {
+			return errTruncated(t, "has been truncated or emptied")
+		}
+	}
+	return nil
+}
+
+func (c *copying) copyAll(ctx context.Context) error {
+	for _, t := range c.tables {
+		if err := c.copyRows(ctx, t); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 func (c *copying) copyRows(ctx context.Context, t *table) error {
-	var names []string
-	for _, column := range t.used {
-		names = append(names, column.quoted())
-	}
-	results := c.stream.conn.Exec(ctx, fmt.Sprintf("SELECT %s FROM %s", strings.Join(names, ", "), t.name))
+	results := c.stream.exec(ctx, t.selectUsed())
 	var events []event
 	size := 0
 	for results.NextResult() {
@@ -169,48 +212,80 @@ func (c *copying) copyRows(ctx context.Context, t *table) error {
 			row := make([]cell, len(t.used))
 			for i, data := range rows.Values() {
 				if size += len(data); data != nil {
-					row[i].text = new(string(data))
+					row[i] = c.stream.cellOf(data)
 				}
 			}
 			e := event{table: t, action: stored, id: t.idIn(row), row: row, transaction: c.rows / rowsInAnEdit}
 			events, c.seen[hashOf(t, e.id)] = append(events, e), true
 			if c.rows++; len(events) < batchRows && size < batchBytes {
 				continue
-			} else if err := c.send(ctx, events); err != nil {
+			} else if err := c.sendRows(ctx, events); err != nil {
 				return err
 			}
-			c.Observer.Copied(c.rows, c.total)
 			events, size = nil, 0
 		}
 	}
 	if err := results.Close(); err != nil {
 		return err
-	} else if err := c.send(ctx, events); err != nil {
+	}
+	return c.sendRows(ctx, events)
+}
+
+func (c *copying) sendRows(ctx context.Context, events []event) error {
+	if err := c.send(ctx, events); err != nil {
 		return err
 	}
 	c.Observer.Copied(c.rows, c.total)
-	return nil
+	return c.giveWay(ctx)
 }
 
 // rowsInAnEdit is how many rows of a copy are sent together, if they are of one space.
 const rowsInAnEdit = 256
 
+// unlock checks the tables once more, since a partition can be attached or detached in spite of the locks, and releases them.
+func (c *copying) unlock(ctx context.Context) error {
+	if err := c.checkTables(ctx); err != nil {
+		return err
+	} else if err := c.stream.exec(ctx, "COMMIT").Close(); err != nil || c.state.Confirmed == c.point {
+		return err
+	}
+	return pglogrepl.DropReplicationSlot(ctx, c.stream.conn, c.snapshotSlot(), pglogrepl.DropReplicationSlotOptions{})
+}
+
+func (c *copying) removeAllOthers(ctx context.Context) error {
+	for _, t := range slices.Backward(c.tables) {
+		if err := c.removeOthers(ctx, t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayBeTruncated reports whether a table has new files from a time of which the stream cannot tell. Release 0.4 kept no marks.
+func (c *copying) mayBeTruncated(t *table) bool {
+	last, isMarked := c.state.Marks[t.shape.Name]
+	return c.hasNewFiles(t) && (!c.isWhole || isMarked && last.Publication != t.publication)
+}
+
 // removeOthers deletes the records whose rows were not there.
 func (c *copying) removeOthers(ctx context.Context, t *table) error {
 	for after := (*string)(nil); ; {
-		rows, _ := c.conn.Query(ctx, c.sql(`SELECT id FROM @.shadows WHERE "table" = $1 AND id >= coalesce($2, '') AND id IS DISTINCT FROM $2 ORDER BY id LIMIT $3`), t.name, after, batchRows)
+		rows, _ := c.conn.Query(ctx, c.sql(`SELECT id FROM @.shadows WHERE "table" = $1 AND id >= coalesce($2, '') AND id IS DISTINCT FROM $2 AND strpos(data, $3) > 0
+			ORDER BY id LIMIT $4`), t.name, after, liveInJSON, batchRows)
 		ids, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		if err != nil || len(ids) == 0 {
 			return err
 		}
 		var events []event
-		for i, id := range ids {
-			if !c.seen[hashOf(t, id)] {
+		for i, stored := range ids {
+			if id := idFromStored(stored); !c.seen[hashOf(t, id)] {
 				events = append(events, event{table: t, action: removed, id: id, transaction: uint64(i)})
 			}
 		}
 		if after = &ids[len(ids)-1]; len(events) == 0 {
 			continue
+		} else if c.mayBeTruncated(t) {
+			return errTruncated(t, "lacks some of its rows, and may have been truncated or replaced while it was not published")
 		} else if err := c.send(ctx, events); err != nil {
 			return err
 		}

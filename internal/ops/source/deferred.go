@@ -91,21 +91,36 @@ func (s *shadow) aimAtPart(known values, batch int64) (resume func()) {
 	}
 }
 
-// giveUpParts holds what the deferred parts would have changed, so that the row's net change makes up for them.
-func (s *shadow) giveUpParts(t *table, batch int64) {
-	known := s.known()
-	for _, part := range slices.Backward(s.Deferred) {
-		for name, was := range part.Was {
-			from, _ := was.(float64) // an empty sum counts as zero
-			to, _ := part.Values[name].(float64)
-			if figure, ok := known[name].(float64); ok && t.isSum(name) {
-				known[name] = figure - (to - from)
-			} else if isField(name) {
-				known[name] = was
+// amendPart gives a first part that has been refused what the row has since made of its fields, since that may be what a rule wants.
+// It is still sent as a part, so that it leaves out what devices did, and the edits of theirs that wait for it can follow.
+// A sum's later differences move into it. Any other value is sent again in its own turn. What merges piece by piece stays as it is.
+func (s *shadow) amendPart(t *table) {
+	if s.Values[lifeOf] != live || t == nil { // only the delete is left to do
+		s.Deferred = nil
+		return
+	}
+	first, rest := s.Deferred[0], deferred{Was: values{}, Values: values{}}
+	for name, h := range s.Held {
+		rest.Was[name], rest.Values[name] = h.Value, s.Values[name]
+	}
+	for _, later := range append(slices.Clone(s.Deferred[1:]), rest) {
+		for name, v := range later.Values {
+			if _, isSet := first.Values[name]; !isSet || t.shape.Field(name) == nil || later.Was[lifeOf] != nil {
+				continue
+			} else if t.isSum(name) {
+				first.Values[name] = figure(first.Values[name]) + figure(v) - figure(later.Was[name])
+				delete(later.Values, name)
+				delete(later.Was, name)
+				delete(s.Held, name)
+			} else if t.shape.Field(name).Merge == "" {
+				first.Values[name] = v
 			}
 		}
 	}
-	maps.DeleteFunc(s.Held, func(name string, _ held) bool { return isField(name) })
-	s.hold(replaced(known, s.Values), batch)
-	s.Deferred = nil
+}
+
+// figure returns the value of a sum. An empty one counts as zero.
+func figure(v any) float64 {
+	number, _ := v.(float64)
+	return number
 }

@@ -63,7 +63,7 @@ func TestEditsThatWaitForALostRecordCountOnce(t *testing.T) {
 			case "more":
 				add("office")
 				w.passes()
-			case "refused": // so the row's net change takes over
+			case "refused": // for a while
 				stop()
 				w.sync(ana)
 				w.demands(`id != "hers"`)
@@ -93,4 +93,38 @@ func withOptionalMinutes(t *testing.T) (dir string) {
 	first := filepath.Join(dir, "1.yaml")
 	must.Do(t, os.WriteFile(first, bytes.Replace(must.Get(os.ReadFile(first)), []byte("default: 0, "), nil, 1), 0o600))
 	return dir
+}
+
+// A rule refuses the office's returning edits while the job is closed. What Ana added after them must not be sent as the office's.
+func TestEditsThatARuleRefusesAfterARestoreCountOnce(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	ana, dir := w.device(1), w.backUp()
+	crew := ana.Space("d1:a")
+	must.Get(crew.Create("jobs", "hers", fields{"title": "Leak", "crew": "a", "notes": "Ring.", "cable_cm": 1}))
+	w.sync(ana)
+	w.settles()
+	w.sql("UPDATE wo SET notes = notes || ' Urgent.', cable_cm = 13, minutes = 13 WHERE id = 'hers'")
+	w.settles()
+	w.sync(ana)
+	must.Get(crew.Update("jobs", "hers", fields{"notes": "Ring. Urgent. Fitted one valve."}))
+	w.sync(ana)
+	w.settles()
+	w.passes()
+	stop()
+
+	w.restore(dir)
+	stop = w.follow(w.source())
+	w.hears(`"hers": jobs "hers" does not exist`)
+	stop()
+	w.sync(ana)
+	w.demands("minutes != 13 && (cable_cm == null || cable_cm != 13.0)")
+	w.follow(w.source())
+	w.selects("hers", "SELECT id FROM shapeshift_source.problems WHERE kind = 'to_cluster' AND reason <> '' AND detail = ''")
+	t.Log("to mend the row is enough")
+	w.sql("UPDATE wo SET cable_cm = 14, minutes = 14 WHERE id = 'hers'")
+	w.selects("", "UPDATE shapeshift_source.problems SET retry = now(); SELECT id FROM shapeshift_source.problems WHERE id = 'hers' AND kind = 'to_cluster'")
+	w.passes()
+	w.settles()
+	w.selects("14 14 1 1", "SELECT minutes, cable_cm, regexp_count(notes, 'Fitted'), regexp_count(notes, 'Urgent') FROM wo WHERE id = 'hers'")
 }

@@ -33,7 +33,9 @@ var noOps = json.RawMessage("[]")
 type delivery struct {
 	*session
 	*batch
+	// isRepeat says that a restore has lost the batch. If it has only waited for some spaces, waited has those.
 	isRepeat bool
+	waited   map[string]bool
 	shadows  shadows
 	// verdicts has nil for an edit that is not sent, and refusals for a move that has been made.
 	verdicts []*model.Verdict
@@ -43,8 +45,11 @@ type delivery struct {
 // deliver sends a batch's edits, makes its moves, and stores what became of them. While it waits for the cluster it calls
 // meanwhile, unless that is nil, which may read the store and must not change it.
 func (r *session) deliver(ctx context.Context, b *batch, meanwhile func() error) error {
-	d := &delivery{session: r, batch: b, isRepeat: b.outcomes != nil, shadows: shadows{}, verdicts: make([]*model.Verdict, len(b.Edits)), refusals: make([]error, len(b.Moves))}
-	if !d.isRepeat {
+	d := &delivery{
+		session: r, batch: b, isRepeat: b.outcomes != nil && b.isRewound, waited: b.waitingSpaces(),
+		shadows: shadows{}, verdicts: make([]*model.Verdict, len(b.Edits)), refusals: make([]error, len(b.Moves)),
+	}
+	if b.outcomes == nil {
 		b.outcomes = make([]outcome, len(b.Edits)+len(b.Moves))
 	}
 	bySpace, err := d.editsToSend(ctx)
@@ -62,19 +67,28 @@ func (r *session) deliver(ctx context.Context, b *batch, meanwhile func() error)
 	return d.settle(ctx)
 }
 
+func (d *delivery) isResumed() bool { return len(d.waited) > 0 && !d.isRewound }
+
 // post sends the edits, and then makes the moves. It does not use the database.
 func (d *delivery) post(ctx context.Context, bySpace map[string][]sentEdit) error {
 	err := inParallel(ctx, slices.Collect(maps.Keys(bySpace)), func(ctx context.Context, name string) error { return d.sendEdits(ctx, name, bySpace[name]) })
-	if err != nil {
+	if err != nil || d.isResumed() {
 		return err
 	}
+	waiting := d.waitingSpaces()
 	movesFrom := map[string][]int{} // a space makes one move at a time
 	for i, m := range d.Moves {
-		movesFrom[m.From] = append(movesFrom[m.From], i)
+		if waiting[m.From] { // its edit must come first
+			d.refusals[i] = errQuarantined(m.From)
+		} else {
+			movesFrom[m.From] = append(movesFrom[m.From], i)
+		}
 	}
 	return inParallel(ctx, slices.Collect(maps.Values(movesFrom)), func(ctx context.Context, moves []int) (err error) {
 		for i := 0; i < len(moves) && err == nil; i++ {
-			err = d.makeMove(ctx, moves[i])
+			if err = d.makeMove(ctx, moves[i]); admin.Is(err, model.Quarantined) && !d.isRewound {
+				d.refusals[moves[i]], err = err, nil
+			}
 		}
 		return err
 	})
@@ -91,6 +105,10 @@ func (d *delivery) editsToSend(ctx context.Context) (map[string][]sentEdit, erro
 	bySpace := map[string][]sentEdit{}
 	for i, e := range d.Edits {
 		was, last := &d.outcomes[i], d.space(e.Space).Decided
+		if d.isResumed() && !was.IsWaiting {
+			continue
+		}
+		was.IsWaiting = false
 		sent := sentEdit{Seq: e.Seq, Ops: e.Ops, Former: slices.Concat(e.Former, was.Places), index: i}
 		isBlocked := d.isRewound && slices.ContainsFunc(e.Rows, func(row changedRow) bool { return d.shadows[row.key()].isHeldBefore(cmp.Or(e.Origin, d.number)) })
 		if e.Seq > last && (was.IsRefused || isBlocked) {
@@ -133,6 +151,11 @@ func (d *delivery) sendEdits(ctx context.Context, space string, edits []sentEdit
 		verdicts, err := d.submit(ctx, space, edits[:count])
 		problem, _ := errors.AsType[*model.Problem](err)
 		switch {
+		case admin.Is(err, model.Quarantined) && !d.isRewound:
+			for _, e := range edits {
+				d.outcomes[e.index].IsWaiting = true
+			}
+			return nil
 		case admin.Is(err, model.Gap):
 			return errRestored
 		case admin.Is(err, model.NumberUsed) && d.isRepeat: // the edit is too old to be compared

@@ -15,9 +15,9 @@ func (r *session) findRecords(ctx context.Context, spaces []string) error {
 	r.found = map[key][]string{}
 	for _, space := range spaces {
 		for _, t := range r.tables {
-			if t.parent != nil || t.space.read(space) == nil {
+			if t.parent != nil || !t.space.canName(space) {
 				continue
-			} else if err := r.findRecordsIn(ctx, space, t); err != nil {
+			} else if err := r.findRecordsIn(ctx, space, t); err != nil && !r.mayPassOver(err) {
 				return err
 			}
 		}

@@ -5,7 +5,6 @@ import "context"
 // An intake carries the stream to the cluster. While the cluster decides one batch, it plans the next.
 type intake struct {
 	*session
-	stream *stream
 	chunks <-chan chunk
 	// ahead has at most one stretch, which comes before all that is in chunks.
 	ahead chan *stretch
@@ -53,8 +52,7 @@ func (in *intake) carry(ctx context.Context, s *stretch) error {
 		}
 	}
 	if s.last.end != 0 {
-		in.stream.confirm(s.last.end)
-		in.status.SentAsOf = s.last.committed
+		in.state.Confirmed, in.status.SentAsOf = s.last.end, s.last.committed
 	}
 	if s.hasBarrier {
 		return in.finishRound(ctx)

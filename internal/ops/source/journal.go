@@ -62,6 +62,8 @@ type move struct {
 type outcome struct {
 	// IsRefused says that its change has been held, and so belongs to some later batch.
 	IsRefused bool `json:"isRefused,omitempty"`
+	// IsWaiting says that its space was in quarantine, so it has yet to be decided.
+	IsWaiting bool `json:"isWaiting,omitempty"`
 	// Places has where an edit was applied, in each history.
 	Places []model.Cursor `json:"places,omitempty"`
 	// Elsewhere is the space in which its record turned out to be, if that was not the one to which it was sent.
@@ -97,15 +99,18 @@ func (c *commit) saveBatch(b *batch) {
 	}
 }
 
-// markSent stores a batch's outcomes.
+// markSent stores a batch's outcomes. It counts as sent once none of its edits waits.
 func (c *commit) markSent(b *batch) {
-	numbers := b.numbers()
+	numbers, waiting := b.numbers(), b.waitingSpaces()
 	for name, span := range numbers {
-		c.space(name).Decided = max(c.space(name).Decided, span[1])
+		if !waiting[name] {
+			c.space(name).Decided = max(c.space(name).Decided, span[1])
+		}
 	}
 	c.saveSpaces(slices.Collect(maps.Keys(numbers)))
 	hasFollowed := slices.ContainsFunc(b.outcomes, func(o outcome) bool { return o.Elsewhere != "" })
-	c.queue("UPDATE @.journal SET sent = now(), outcomes = $2, has_followed = $3 WHERE number = $1", b.number, pack(b.outcomes), hasFollowed)
+	c.queue("UPDATE @.journal SET sent = CASE WHEN $4 THEN now() END, outcomes = $2, has_followed = $3 WHERE number = $1",
+		b.number, pack(b.outcomes), hasFollowed, len(waiting) == 0)
 }
 
 // recover sends whatever the cluster lacks of the journal: the last batch after a crash, and more after a restore.
@@ -113,12 +118,21 @@ func (r *session) recover(ctx context.Context) error {
 	if err := r.rewind(ctx); err != nil {
 		return err
 	}
-	for {
+	return r.sendUnsent(ctx)
+}
+
+func (r *session) sendUnsent(ctx context.Context) error {
+	return r.eachBatch(ctx, "sent IS NULL", func(b *batch) error { return r.deliver(ctx, b, nil) })
+}
+
+// eachBatch reads, in order, those of the journal that meet a condition.
+func (db *store) eachBatch(ctx context.Context, condition string, do func(*batch) error) error {
+	query := db.sql("SELECT number, batch, outcomes, is_rewound FROM @.journal WHERE number > $1 AND " + condition + " ORDER BY number LIMIT 1")
+	for after := int64(0); ; {
 		var packed, outcomes []byte
 		b := new(batch)
-		err := r.conn.QueryRow(ctx, r.sql("SELECT number, batch, outcomes, is_rewound FROM @.journal WHERE sent IS NULL ORDER BY number LIMIT 1")).
-			Scan(&b.number, &packed, &outcomes, &b.isRewound)
-		if err == pgx.ErrNoRows {
+		err := db.conn.QueryRow(ctx, query, after).Scan(&b.number, &packed, &outcomes, &b.isRewound)
+		if after = b.number; err == pgx.ErrNoRows {
 			return nil
 		} else if err == nil {
 			err = unpack(packed, b)
@@ -127,7 +141,7 @@ func (r *session) recover(ctx context.Context) error {
 			err = unpack(outcomes, &b.outcomes)
 		}
 		if err == nil {
-			err = r.deliver(ctx, b, nil)
+			err = do(b)
 		}
 		if err != nil {
 			return err
@@ -171,6 +185,9 @@ func (r *session) rewind(ctx context.Context) error {
 			return nil
 		}
 		last, err := r.lastDecided(ctx, name)
+		if admin.Is(err, model.Quarantined) && epoch == r.state.Epoch { // if it lacks any, the next edit will find a gap
+			return nil
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		if decided[name] = last; last < r.spaces[name].Decided {
@@ -189,7 +206,7 @@ func (r *session) rewind(ctx context.Context) error {
 	for name, last := range decided {
 		r.space(name).Decided = last
 	}
-	r.state.Epoch = epoch
+	r.state.Epoch, r.state.Revision = epoch, 0 // the same revision may now be another amendment
 	c := r.begin()
 	c.queue(`UPDATE @.journal SET sent = NULL, is_rewound = true WHERE sent IS NULL OR has_followed
 		OR EXISTS (SELECT FROM jsonb_each(numbers) WHERE (value -> 1)::bigint >= ($1::text::jsonb -> key)::bigint)`, encode(decided))

@@ -81,7 +81,7 @@ func (r *session) plan(ctx context.Context, events []event) (*planning, error) {
 	}
 	if err := p.apply(ctx, events); err != nil {
 		return nil, err
-	} else if err := p.loadAncestors(ctx); err != nil {
+	} else if err := p.loadAncestors(ctx, p.shadows, p.known); err != nil {
 		return nil, err
 	}
 	p.adoptRecordsElsewhere()
@@ -89,17 +89,33 @@ func (r *session) plan(ctx context.Context, events []event) (*planning, error) {
 	p.planned = steps
 	p.gather(steps)
 
-	var removed, all []key
+	var all []key
+	ended := map[problemKind][]key{toCluster: level}
 	for _, row := range p.touched {
-		if all = append(all, row.key); p.shadows[row.key].Values[lifeOf] != live {
-			removed = append(removed, row.key)
+		all = append(all, row.key)
+		for _, kind := range p.linesEnded(row.key) {
+			ended[kind] = append(ended[kind], row.key)
 		}
 	}
 	p.writes.saveShadows(p.shadows, all)
-	p.writes.resolve(toCluster, level)
-	p.writes.resolve(deleted, removed)
+	for kind, keys := range ended {
+		p.writes.resolve(kind, keys)
+	}
 	p.writes.saveBatch(p.batch)
 	return p, nil
+}
+
+// linesEnded returns the kinds of problem that a row can no longer have, since it has been deleted or inserted.
+func (p *planning) linesEnded(k key) []problemKind {
+	switch s := p.shadows[k]; {
+	case s.Values[lifeOf] != live && p.before[k][lifeOf] == live:
+		return []problemKind{deleted, restored, moved}
+	case s.Values[lifeOf] != live:
+		return []problemKind{deleted}
+	case s.stored == "" && p.status.Problems > 0:
+		return []problemKind{noRow}
+	}
+	return nil
 }
 
 // isCurrent reports whether the shadows and the numbers are still those from which the batch was planned.
@@ -187,7 +203,20 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 			p.applyOne(&events[i])
 		}
 	}
+	for i := range events {
+		if k := (key{events[i].table.name, events[i].id}); events[i].action != retried {
+			p.shadows[k].checkArrival(p.before[k])
+		}
+	}
 	return nil
+}
+
+// checkArrival is for a row that the stream has brought since a move was written to it. If that has another space after all,
+// as when a trigger has kept the old one, the record must be fetched from where it went.
+func (s *shadow) checkArrival(known values) {
+	if s.Arrived != "" && s.Arrived != s.Values[spaceOf] {
+		known[spaceOf], s.Arrived = s.Arrived, ""
+	}
 }
 
 // listRows lists the rows that some events name. It reports which events depend on no earlier one, and so can be applied in any order.
@@ -224,25 +253,25 @@ func (p *planning) applyOne(e *event) {
 	}
 	switch e.action {
 	case stored:
-		s.take(e.table, e.row)
+		s.take(e.table, e.row, p.Zone)
 	case removed:
 		s.Values[lifeOf], s.Unreadable = gone, nil
 	}
 }
 
 // loadAncestors loads the shadows of the rows' parents, old and new, and of theirs.
-func (p *planning) loadAncestors(ctx context.Context) error {
-	for _, t := range slices.Backward(p.tables) {
+func (r *session) loadAncestors(ctx context.Context, rows shadows, known func(key) values) error {
+	for _, t := range slices.Backward(r.tables) {
 		if t.parent == nil {
 			continue
 		}
 		var parents []key
-		for k, s := range p.shadows {
+		for k, s := range rows {
 			if k.table == t.name {
-				parents = append(parents, key{t.parent.name, s.Values.text(parentOf)}, key{t.parent.name, p.known(k).text(parentOf)})
+				parents = append(parents, key{t.parent.name, s.Values.text(parentOf)}, key{t.parent.name, known(k).text(parentOf)})
 			}
 		}
-		if err := p.loadShadows(ctx, p.shadows, parents); err != nil {
+		if err := r.loadShadows(ctx, rows, parents); err != nil {
 			return err
 		}
 	}
@@ -285,7 +314,9 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 	}
 	s := &step{touch: row, isDelete: after[lifeOf] != live}
 	root, space := p.locate(t, row.id)
-	if s.space = space; t.parent != nil && !s.isDelete {
+	if s.space = space; p.quarantined[space] && len(replaced(before, after)) > 0 {
+		return nil, errQuarantined(space)
+	} else if t.parent != nil && !s.isDelete {
 		newRoot, newSpace := p.locate(t.parent, after.text(parentOf))
 		if newSpace == "" {
 			return nil, fmt.Errorf("its parent %.80q is not in the cluster", after.text(parentOf))

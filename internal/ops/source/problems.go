@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -21,7 +20,7 @@ type problemKind string
 const (
 	// toCluster: the cluster has not taken a change. The shadow holds what it has instead, and the change is tried again.
 	toCluster problemKind = "to_cluster"
-	// toDatabase: the database has not taken a change, and it is tried again. The detail is a [changed].
+	// toDatabase: the database has not taken a change, and it is tried again. The detail is a [lead].
 	toDatabase problemKind = "to_database"
 	// undecided: the cluster holds an edit until a rule is mended, or another held edit is applied. Write-back waits for that.
 	undecided problemKind = "undecided"
@@ -29,6 +28,10 @@ const (
 	deleted problemKind = "deleted"
 	// restored: a restore has lost edits that had been written back. The detail has the values that the row then had.
 	restored problemKind = "restored"
+	// noRow: the record had no row when the source began, so either that was deleted, or the record was made in the field.
+	noRow problemKind = "no_row"
+	// moved: the row and the record were given different spaces at once, and the row's has won.
+	moved problemKind = "moved"
 )
 
 // A row is tried again at once, and then after a pause that doubles from firstRetry up to lastRetry, in seconds.
@@ -44,8 +47,8 @@ func (r *session) report(c *commit, problems []problem) {
 	}
 	var tables, ids, kinds, reasons, details []string
 	for _, p := range problems {
-		reason := strings.ReplaceAll(p.reason, "\x00", "")
-		tables, ids, kinds, reasons, details = append(tables, p.table), append(ids, p.id), append(kinds, string(p.kind)), append(reasons, reason), append(details, p.detail)
+		tables, ids, kinds = append(tables, p.table), append(ids, c.charset.storedID(p.id)), append(kinds, string(p.kind))
+		reasons, details = append(reasons, c.charset.fit(p.reason)), append(details, c.charset.fit(p.detail))
 	}
 	c.Queue(c.sql(`WITH given AS (
 			SELECT DISTINCT ON (name, id, kind) * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::text[]) p(name, id, kind, reason, detail)
@@ -74,19 +77,22 @@ func (r *session) report(c *commit, problems []problem) {
 
 func (c *commit) resolve(kind problemKind, keys []key) {
 	if len(keys) > 0 {
-		tables, ids := columnsOf(keys)
+		tables, ids := c.columnsOf(keys)
 		c.queue(`DELETE FROM @.problems WHERE kind = $1 AND ("table", id) IN (SELECT * FROM unnest($2::text[], $3::text[]))`, kind, tables, ids)
 	}
 }
 
 // details returns those of the problems of one kind that some rows have.
 func (db *store) details(ctx context.Context, kind problemKind, keys []key) (map[key]string, error) {
-	tables, ids := columnsOf(keys)
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	tables, ids := db.columnsOf(keys)
 	rows, _ := db.conn.Query(ctx, db.sql(`SELECT "table", id, detail FROM @.problems WHERE kind = $1 AND ("table", id) IN (SELECT * FROM unnest($2::text[], $3::text[]))`), kind, tables, ids)
 	details := map[key]string{}
 	var p problem
 	_, err := pgx.ForEachRow(rows, []any{&p.table, &p.id, &p.detail}, func() error {
-		details[p.key] = p.detail
+		details[key{p.table, idFromStored(p.id)}] = p.detail
 		return nil
 	})
 	return details, err

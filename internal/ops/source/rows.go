@@ -2,24 +2,25 @@ package source
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
-// beginWrites has a row that somebody has locked wait for a later round, and has each statement fail by itself.
-const beginWrites = "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL statement_timeout = '30s'; SET CONSTRAINTS ALL IMMEDIATE"
+const (
+	// beginWrites has a row that somebody has locked wait for a later round, and has each statement fail by itself.
+	beginWrites = "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL statement_timeout = '30s'; SET CONSTRAINTS ALL IMMEDIATE"
+	// useOwnTimes gives triggers and defaults the database's own zone and style of dates, and useFixedTimes is for reading again.
+	useOwnTimes   = "SELECT set_config('TimeZone', NULL, true), set_config('DateStyle', NULL, true)"
+	useFixedTimes = "SELECT set_config('TimeZone', 'UTC', true), set_config('DateStyle', 'ISO', true)"
+)
 
 // A write is a change to one of the database's own rows.
 type write struct {
@@ -27,10 +28,12 @@ type write struct {
 	verb verb
 	// version is the xmin that the row must have.
 	version string
-	// columns has values as the record has them, and locators has text for the columns of the parent or the space.
-	columns, locators map[string]any
-	// values are for the shadow.
-	values values
+	// columns has the text that each is given, and values the same for the shadow.
+	columns map[string]*string
+	values  values
+	isMove  bool
+	// texts has all the columns of a row that it removes, or else those that it has written, as the row then has them.
+	texts map[string]*string
 }
 
 type verb int
@@ -41,15 +44,6 @@ const (
 	remove
 )
 
-// typed returns a relation named r, with some columns of a table, from a parameter that has them as JSON.
-func typed(columns []*column, function string) string {
-	var definitions []string
-	for _, c := range columns {
-		definitions = append(definitions, c.quoted()+" "+c.sqlType)
-	}
-	return fmt.Sprintf("%s($1::text::jsonb) r(%s)", function, strings.Join(definitions, ", "))
-}
-
 func joined(columns []*column, format, separator string) string {
 	var parts []string
 	for _, c := range columns {
@@ -58,73 +52,135 @@ func joined(columns []*column, format, separator string) string {
 	return strings.Join(parts, separator)
 }
 
-func (t *table) matchesKey() string { return joined(t.key, "t.%s = r.%[1]s", " AND ") }
-
-// rowVersions returns the xmin of each row that a shadow says is there. Another id might not even fit the key's type.
-func (r *session) rowVersions(ctx context.Context, keys []key) (map[key]string, error) {
-	all, versions := shadows{}, map[key]string{}
-	if err := r.loadShadows(ctx, all, keys); err != nil {
-		return nil, err
-	}
-	for _, t := range r.tables {
-		var wanted []map[string]any
-		for _, k := range keys {
-			if k.table == t.name && t.writesBack() && all[k].Values[lifeOf] == live {
-				wanted = append(wanted, keyOf(t.key, k.id))
-				wanted[len(wanted)-1]["$id"] = k.id
-			}
-		}
-		if len(wanted) == 0 {
-			continue
-		}
-		relation := typed(append(slices.Clip(t.key), &column{name: "$id", sqlType: "text"}), "jsonb_to_recordset")
-		rows, _ := r.conn.Query(ctx, fmt.Sprintf(`SELECT r."$id", version FROM %s, LATERAL (SELECT t.xmin::text AS version FROM %s t WHERE %s OFFSET 0) found`,
-			relation, t.name, t.matchesKey()), encode(wanted))
-		var id, version string
-		if _, err := pgx.ForEachRow(rows, []any{&id, &version}, func() error { versions[key{t.name, id}] = version; return nil }); err != nil {
-			return nil, err
-		}
-	}
-	return versions, nil
+// A storedRow is the xmin of a row, and some of its columns as the stream would have them.
+type storedRow struct {
+	version string
+	texts   map[string]*string
 }
 
-// statement returns SQL that gives a row if the write has taken effect. That has the columns of the key, as the stream will spell them.
-func (w *write) statement(zone *time.Location) (sql string, args []any, _ error) {
-	t, given := w.table, map[string]any{}
-	for name, v := range w.columns {
-		given[name] = t.column(name).spell(v, zone)
+// readRows adds those of some rows that exist. Their ids must fit the key's type.
+func (r *session) readRows(ctx context.Context, into map[key]storedRow, t *table, ids []string, columns []*column) error {
+	if len(ids) == 0 {
+		return nil
 	}
-	maps.Copy(given, w.locators)
-	set := t.columns(slices.Sorted(maps.Keys(given)))
-	key := keyOf(t.key, w.id)
+	var arrays, names, matches []string
+	args := []any{pgx.QueryResultFormats{pgx.TextFormatCode}}
+	for i, c := range t.key {
+		texts := make([]*string, len(ids))
+		for at, id := range ids {
+			texts[at] = keyOf(t.key, id)[c.name]
+		}
+		args, arrays, names = append(args, texts), append(arrays, fmt.Sprintf("$%d::text[]", i+1)), append(names, fmt.Sprint("k", i))
+		matches = append(matches, fmt.Sprintf("t.%s = k.k%d::%s", c.quoted(), i, c.sqlType))
+	}
+	rows, _ := r.conn.Query(ctx, fmt.Sprintf(`SELECT k.at, found.* FROM unnest(%s) WITH ORDINALITY k(%s, at), LATERAL (SELECT t.xmin%s FROM %s t WHERE %s OFFSET 0) found`,
+		strings.Join(arrays, ", "), strings.Join(names, ", "), joined(columns, ", t.%s", ""), t.name, strings.Join(matches, " AND ")), args...)
+	var at int
+	_, err := pgx.ForEachRow(rows, append([]any{&at}, make([]any, 1+len(columns))...), func() error {
+		cells := rows.RawValues()
+		row := storedRow{version: string(cells[1]), texts: map[string]*string{}}
+		for i, c := range columns {
+			if row.texts[c.name] = nil; cells[2+i] != nil {
+				row.texts[c.name] = new(string(cells[2+i]))
+			}
+		}
+		into[key{t.name, ids[at-1]}] = row
+		return nil
+	})
+	return err
+}
+
+// rowVersions reads each row that a shadow says is there.
+func (r *session) rowVersions(ctx context.Context, keys []key) (map[key]storedRow, error) {
+	all, rows := shadows{}, map[key]storedRow{}
+	err := r.loadShadows(ctx, all, keys)
+	for _, t := range r.tables {
+		var ids []string
+		for _, k := range keys {
+			if k.table == t.name && t.writesBack() && all[k].known()[lifeOf] == live {
+				ids = append(ids, k.id)
+			}
+		}
+		if err == nil {
+			err = r.readRows(ctx, rows, t, ids, nil)
+		}
+	}
+	return rows, err
+}
+
+func byNumber(a, b *column) int { return int(a.number - b.number) }
+
+// readTexts gives some writes their [write.texts].
+func (r *session) readTexts(ctx context.Context, writes []*write) error {
+	rows := map[key]storedRow{}
+	for _, t := range r.tables {
+		var ids []string
+		columns := map[string]*column{}
+		for _, c := range t.key {
+			columns[c.name] = c
+		}
+		for _, w := range writes {
+			if w.table != t {
+				continue
+			}
+			ids = append(ids, w.id)
+			for _, c := range t.restorable {
+				if _, isWritten := w.columns[c.name]; isWritten || w.verb == remove {
+					columns[c.name] = c
+				}
+			}
+		}
+		if err := r.readRows(ctx, rows, t, ids, slices.SortedFunc(maps.Values(columns), byNumber)); err != nil {
+			return blame(err)
+		}
+	}
+	for _, w := range writes {
+		w.texts = rows[w.key].texts
+	}
+	return nil
+}
+
+// statement returns SQL that gives a row if the write has taken effect. That says whether the row has the key that it should.
+// Each parameter is text, which PostgreSQL reads as its column's type.
+func (w *write) statement() (sql string, args []any, _ error) {
+	t, key := w.table, keyOf(w.table.key, w.id)
 	if key == nil {
 		return "", nil, fmt.Errorf("its id is not the %d columns of the primary key, joined by commas", len(t.key))
 	}
-	maps.Copy(given, key)
-	columns := t.columns(slices.Sorted(maps.Keys(given)))
-	relation, isUnchanged := typed(columns, "jsonb_to_record"), t.matchesKey()+" AND t.xmin::text = $2"
-	returning := " RETURNING ARRAY[" + joined(t.key, "format('%%s', t.%s)", ", ") + "]"
-	switch w.verb {
-	case insert:
-		names := joined(columns, "%s", ", ")
-		return fmt.Sprintf("INSERT INTO %s AS t (%s) SELECT %[2]s FROM %s ON CONFLICT (%s) DO NOTHING", t.name, names, relation, joined(t.key, "%s", ", ")) + returning, []any{encode(given)}, nil
-	case update:
-		sql = fmt.Sprintf("UPDATE %s t SET %s FROM %s WHERE %s", t.name, joined(set, "%s = r.%[1]s", ", "), relation, isUnchanged)
-	case remove:
-		sql = fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.name, relation, isUnchanged)
+	each := func(texts map[string]*string, format, separator string) string {
+		var parts []string
+		for _, name := range slices.Sorted(maps.Keys(texts)) {
+			if args = append(args, nil); texts[name] != nil {
+				args[len(args)-1] = *texts[name]
+			}
+			parts = append(parts, fmt.Sprintf(format, pgx.Identifier{name}.Sanitize(), len(args)))
+		}
+		return strings.Join(parts, separator)
 	}
-	return sql + returning, []any{encode(given), w.version}, nil
-}
-
-// spell returns a field's value as JSON from which PostgreSQL makes the column's.
-func (c *column) spell(v any, zone *time.Location) any {
-	text, isText := v.(string)
-	if data, err := base64.StdEncoding.DecodeString(text); isText && err == nil && c.fieldType.Kind == schema.Bytes && c.oid == pgtype.ByteaOID {
-		return `\x` + hex.EncodeToString(data)
-	} else if t, err := time.Parse(time.RFC3339, text); err == nil && c.fieldType.Kind == schema.Timestamp && c.oid == pgtype.TimestampOID {
-		return t.In(zone).Format("2006-01-02T15:04:05.999999999")
+	hasKey, given := each(key, "t.%s = $%d", " AND "), maps.Clone(w.columns)
+	if w.verb == insert {
+		maps.Copy(given, key)
+		overriding := ""
+		if w.shadow.Removed != nil {
+			overriding = "OVERRIDING SYSTEM VALUE"
+		}
+		var names []string
+		for _, name := range slices.Sorted(maps.Keys(given)) {
+			names = append(names, pgx.Identifier{name}.Sanitize())
+		}
+		sql = fmt.Sprintf("INSERT INTO %s AS t (%s) %s VALUES (%s) ON CONFLICT (%s) DO NOTHING",
+			t.name, strings.Join(names, ", "), overriding, each(given, "$%[2]d", ", "), joined(t.key, "%s", ", "))
+		return sql + " RETURNING " + hasKey, args, nil
 	}
-	return v
+	args = append(args, w.version)
+	isUnchanged := fmt.Sprintf("%s AND t.xmin::text = $%d", hasKey, len(args))
+	if w.verb == update {
+		maps.DeleteFunc(given, func(name string, _ *string) bool { return key[name] != nil })
+		sql = fmt.Sprintf("UPDATE %s t SET %s WHERE %s", t.name, each(given, "%s = $%d", ", "), isUnchanged)
+	} else {
+		sql = fmt.Sprintf("DELETE FROM %s t WHERE %s", t.name, strings.Join(append([]string{isUnchanged}, t.unreferenced...), " AND "))
+	}
+	return sql + " RETURNING " + hasKey, args, nil
 }
 
 // A rowRefusal is an error for which the write of one row may be to blame.
@@ -155,8 +211,10 @@ func (r *session) writeRows(ctx context.Context, writes []*write) (problems []pr
 
 // whyMissed is the reason for a write that changed no row. Most often the row has just changed, and the next try succeeds.
 func (w *write) whyMissed() string {
-	if w.changed.Misses++; w.changed.Misses <= maxQuietMisses {
+	if w.lead.Misses++; w.lead.Misses <= maxQuietMisses {
 		return ""
+	} else if w.verb == remove && len(w.table.unreferenced) > 0 {
+		return "its record has been deleted, but other rows refer to it and could not be put back, or a trigger skips the delete. Restore the record, or delete the row"
 	}
 	return "the record cannot be written: its row keeps changing, or a trigger skips the write"
 }
@@ -169,29 +227,20 @@ func (r *session) writeTogether(ctx context.Context, writes []*write) (missed []
 		return nil, err
 	}
 	defer func() { _ = tx.Rollback(ctx) }() // it does nothing after a commit, and closes the connection if it fails
-	var statements pgx.Batch
-	var done []*write
-	for _, w := range writes {
-		sql, args, err := w.statement(r.Zone)
-		if err != nil {
-			return nil, rowRefusal{err}
-		}
-		statements.Queue(sql, args...).QueryRow(func(row pgx.Row) error {
-			var key []string
-			if err := row.Scan(&key); err == pgx.ErrNoRows {
-				missed = append(missed, w)
-				return nil
-			} else if err != nil {
-				return err
-			} else if id := w.table.idOfKey(key); id != w.id {
-				return rowRefusal{fmt.Errorf("it would store the id as %.80q", id)}
-			}
-			done = append(done, w)
-			return nil
-		})
+	isRemoval := func(w *write) bool { return w.verb == remove }
+	if err := r.readTexts(ctx, slices.DeleteFunc(slices.Clone(writes), func(w *write) bool { return !isRemoval(w) })); err != nil {
+		return nil, err
 	}
-	if err := tx.SendBatch(ctx, &statements).Close(); err != nil {
-		return nil, blame(err)
+	done, missed, err := r.runWrites(ctx, writes)
+	if err != nil {
+		return nil, err
+	} else if err := r.readTexts(ctx, slices.DeleteFunc(slices.Clone(done), isRemoval)); err != nil {
+		return nil, err
+	}
+	for _, w := range done {
+		if id := idOf(w.table.key, w.texts); w.texts != nil && id != w.id {
+			return nil, rowRefusal{fmt.Errorf("it would store the id as %.80q", id)}
+		}
 	}
 	c := r.begin()
 	c.saveWritten(done)
@@ -201,12 +250,31 @@ func (r *session) writeTogether(ctx context.Context, writes []*write) (missed []
 	return missed, tx.Commit(ctx)
 }
 
-func (t *table) idOfKey(key []string) string {
-	texts := map[string]*string{}
-	for i, c := range t.key {
-		texts[c.name] = &key[i]
+func (r *session) runWrites(ctx context.Context, writes []*write) (done, missed []*write, _ error) {
+	var statements pgx.Batch
+	statements.Queue(useOwnTimes)
+	for _, w := range writes {
+		sql, args, err := w.statement()
+		if err != nil {
+			return nil, nil, rowRefusal{err}
+		}
+		statements.Queue(sql, args...).QueryRow(func(row pgx.Row) error {
+			var hasKey bool
+			if err := row.Scan(&hasKey); err == pgx.ErrNoRows {
+				missed = append(missed, w)
+				return nil
+			} else if err != nil {
+				return err
+			} else if !hasKey {
+				return rowRefusal{errors.New("it would store the row under another id")}
+			}
+			done = append(done, w)
+			return nil
+		})
 	}
-	return idOf(t.key, texts)
+	statements.Queue(useFixedTimes)
+	err := r.conn.SendBatch(ctx, &statements).Close()
+	return done, missed, blame(err)
 }
 
 // blame marks any error of a statement that has left the connection whole.
@@ -217,23 +285,54 @@ func blame(err error) error {
 	return err
 }
 
-// saveWritten gives the shadows the records' values, so that the stream brings as changes only what the database has made of those.
-// It leaves a move to the stream, which puts it in the journal.
 func (c *commit) saveWritten(writes []*write) {
 	all := shadows{}
 	var keys []key
 	var spaces []string
 	var positions []uint64
 	for _, w := range writes {
-		s := *w.shadow
-		s.Values = maps.Clone(s.Values)
-		if maps.Copy(s.Values, w.values); w.verb == update && w.table.parent == nil && len(w.locators) > 0 {
-			s.Arrived = w.space
-		}
-		all[w.key], keys, spaces, positions = &s, append(keys, w.key), append(spaces, w.changed.Space), append(positions, w.changed.Position)
+		all[w.key], keys = w.shadowAfter(c.state.Batches+1), append(keys, w.key)
+		spaces, positions = append(spaces, w.Space), append(positions, w.At.Cursor.Position)
 	}
 	c.saveShadows(all, keys)
-	tables, ids := columnsOf(keys)
+	tables, ids := c.columnsOf(keys)
 	c.queue(`INSERT INTO @.written SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[])
 		ON CONFLICT ("table", id) DO UPDATE SET space = excluded.space, position = excluded.position`, tables, ids, spaces, positions)
+}
+
+// shadowAfter gives the shadow the record's values, so that the stream brings as changes only what the database has made of those.
+// If that is something else already, the shadow has it and holds the record's, since the stream leaves out a large value that a trigger has kept.
+// A move is left to the stream, which puts it in the journal.
+func (w *write) shadowAfter(nextBatch int64) *shadow {
+	s := *w.shadow
+	s.Values, s.Held, s.Falls, s.Removed = maps.Clone(s.Values), maps.Clone(s.Held), maps.Clone(s.Falls), nil
+	if maps.Copy(s.Values, w.values); w.isMove {
+		s.Arrived = w.Space
+	}
+	if w.verb == remove && w.Absence != admin.Erased {
+		s.Removed = w.texts
+	}
+	for _, c := range w.table.used {
+		v, isWritten := w.values[c.path]
+		if isWritten && w.table.isSum(c.path) {
+			s.noteDirection(c.path, w.shadow.Values[c.path], v)
+		}
+		if text := w.texts[c.name]; isWritten && text != nil {
+			if made, err := c.read(*text, w.zone); err == nil && !c.isSame(v, made, w.zone) {
+				s.Values[c.path] = made
+				s.hold(values{c.path: v}, nextBatch)
+			}
+		}
+	}
+	return &s
+}
+
+func (s *shadow) noteDirection(path string, from, to any) {
+	if figure(to) >= figure(from) {
+		delete(s.Falls, path)
+		return
+	} else if s.Falls == nil {
+		s.Falls = map[string]bool{}
+	}
+	s.Falls[path] = true
 }

@@ -20,7 +20,8 @@ type settling struct {
 	*delivery
 	problems []problem
 	// taken are the rows that had been refused before, and have now been accepted.
-	taken []key
+	taken  []key
+	writes *commit
 }
 
 // settle holds what was refused, so that it is tried again with whatever its rows have become.
@@ -39,16 +40,23 @@ func (d *delivery) settle(ctx context.Context) error {
 	if err := d.loadShadows(ctx, d.shadows, keys); err != nil {
 		return err
 	}
-	s := settling{delivery: d}
+	s := settling{delivery: d, writes: d.begin()}
 	for i, v := range d.verdicts {
 		e, was := d.Edits[i], &d.outcomes[i]
 		if v == nil || was.IsRefused {
 			continue
 		}
-		if was.Elsewhere = v.Space; v.Code == "" || lens.IsHold(v.Code, v.Reason) || d.isAlreadyGone(e, v) {
+		isGone, err := d.isAlreadyGone(ctx, e, v)
+		if err != nil {
+			return err
+		} else if was.Elsewhere = v.Space; v.Code == "" || lens.IsHold(v.Code, v.Reason) || isGone {
 			s.accept(e, was, v)
 		} else if err := s.refuse(ctx, e, was, v); err != nil {
 			return err
+		}
+		// An edit that waits for a lost record is deferred, and has no verdict to revise.
+		if v.Code != "" && !isGone && e.Origin == 0 && !d.isRewound {
+			s.writes.saveVerdict(openVerdict{e, d.number, i, cmp.Or(v.Space, e.Space)}, lens.IsHold(v.Code, v.Reason))
 		}
 	}
 	for i, err := range d.refusals {
@@ -57,12 +65,15 @@ func (d *delivery) settle(ctx context.Context) error {
 			d.shadows[k].hold(values{spaceOf: d.Moves[i].From}, d.number)
 			s.problems = append(s.problems, problem{k, toCluster, err.Error(), awaitsRecord})
 			s.taken = slices.DeleteFunc(s.taken, func(other key) bool { return other == k })
+		} else if reason := d.whyOverruled(i); reason != "" {
+			s.problems = append(s.problems, problem{key: k, kind: moved, reason: reason})
 		}
 	}
-	c := d.begin()
+	c := s.writes
 	c.queue("SELECT set_config('synchronous_commit', 'off', true)") // if this is lost, the batch is sent again
 	c.saveShadows(d.shadows, keys)
 	c.resolve(toCluster, s.taken)
+	d.noteWaiting(c)
 	d.report(c, s.problems)
 	c.markSent(d.batch)
 	return c.do(ctx)
@@ -74,8 +85,8 @@ func (s *settling) accept(e *edit, was *outcome, v *model.Verdict) {
 	}
 	for _, row := range e.Rows {
 		if lens.IsHold(v.Code, v.Reason) {
-			s.status.Problems++
-			s.problems = append(s.problems, problem{row.key(), undecided, v.Reason, fmt.Sprint(e.Space, " ", e.Seq)})
+			s.hasVerdicts = true
+			s.problems = append(s.problems, problem{row.key(), undecided, v.Reason, editName(e.Space, e.Seq)})
 		}
 		if row.WasHeld && !s.isRepeat {
 			s.taken = append(s.taken, row.key())
@@ -109,12 +120,16 @@ func (s *settling) refuse(ctx context.Context, e *edit, was *outcome, v *model.V
 				return err
 			}
 		}
-		if s.isRewound && len(places) > 0 {
+		isPart := s.isRewound && len(places) > 0 || e.Origin != 0
+		isFirst := len(shadow.Deferred) > 0 && shadow.Deferred[0].Batch == e.Origin
+		if isPart && s.isRewound {
 			shadow.deferPart(deferred{cmp.Or(e.Origin, s.number), row.Was, set[row.key()], places})
-		} else if v.Code != lens.RecordMissing && e.Origin != 0 { // no wait will help, so the row's net change takes over
-			shadow.giveUpParts(s.tables.named(row.Table), s.number)
+		} else if isFirst && v.Code == lens.Restored { // to set edits aside is not meant for the database's changes, so it goes as a new one
+			shadow.Deferred[0].Places, p.reason = nil, ""
+		} else if isFirst && v.Code != lens.RecordMissing {
+			shadow.amendPart(s.tables.named(row.Table))
 		}
-		if isPart := s.isRewound && len(places) > 0 || e.Origin != 0; isPart {
+		if isPart {
 			maps.DeleteFunc(held, func(name string, _ any) bool { return isField(name) })
 		}
 		shadow.hold(held, s.number)
@@ -123,11 +138,32 @@ func (s *settling) refuse(ctx context.Context, e *edit, was *outcome, v *model.V
 	return nil
 }
 
+// whyOverruled returns "" unless a move has taken a record from a space to which somebody else had moved it, and that should have been written back.
+func (d *delivery) whyOverruled(i int) string {
+	m, from := d.Moves[i], d.outcomes[len(d.Edits)+i].Elsewhere
+	if t := d.tables.named(m.Table); d.isRepeat || d.isResumed() || from == "" || from == m.To || !t.writesBack() {
+		return ""
+	}
+	return fmt.Sprintf("its record was moved to %s while its row was given %s, and has followed the row. Move it again if that is wrong, and delete this line", from, m.To)
+}
+
 // isAlreadyGone reports whether an edit was rejected only for deleting a record that is not there.
-// One that is missing after a restore may yet come back.
-func (d *delivery) isAlreadyGone(e *edit, v *model.Verdict) bool {
+// One that is missing after a restore may yet come back, and so may one that is hidden with a parent which has a row.
+func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict) (bool, error) {
 	isGone := v.Code == lens.RecordDeleted || v.Code == lens.RecordErased || v.Code == lens.RecordMissing && !d.isRewound && !e.Rows[0].WasHeld
-	return isGone && len(e.Rows) == 1 && e.Rows[0].Was[lifeOf] == live
+	if !isGone || len(e.Rows) > 1 || e.Rows[0].Was[lifeOf] != live {
+		return false, nil
+	}
+	k, t := e.Rows[0].key(), d.tables.named(e.Rows[0].Table)
+	if v.Code != lens.RecordDeleted || t == nil || t.parent == nil {
+		return true, nil
+	}
+	parent := key{t.parent.name, d.shadows[k].Values.text(parentOf)}
+	if err := d.loadShadows(ctx, d.shadows, []key{parent}); err != nil || d.shadows[parent].Values[lifeOf] != live {
+		return true, err
+	}
+	seen, err := d.Client.Look(ctx, cmp.Or(v.Space, e.Space), t.shape.Name, k.id, d.Version)
+	return seen.Absence == admin.Deleted || seen.Absence == admin.Erased, err
 }
 
 // correctLife reports whether a rejection shows that the cluster has a deleted or moved record where the source knew of none, or the reverse.

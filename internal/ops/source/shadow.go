@@ -1,6 +1,7 @@
 package source
 
 import (
+	"fmt"
 	"maps"
 	"net/url"
 	"reflect"
@@ -8,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/ops/importer"
+	"github.com/zeebo/xxh3"
 )
 
 // A key names a row, and its record.
@@ -26,6 +27,9 @@ const (
 	// taken is the life of a record that had moved before the source met it, so that a create cannot write over it. It is only ever held.
 	taken = "taken"
 )
+
+// liveInJSON is in the stored form of each shadow whose row exists.
+const liveInJSON = `"$life":"live"`
 
 func isField(name string) bool { return name != lifeOf && name != spaceOf && name != parentOf }
 
@@ -47,6 +51,10 @@ type shadow struct {
 	Deferred []deferred `json:"deferred,omitempty"`
 	// Arrived is a space to which somebody has moved the record, and which has been written back.
 	Arrived string `json:"arrived,omitempty"`
+	// Falls has the sums that write-back lowered when it last changed them.
+	Falls map[string]bool `json:"falls,omitempty"`
+	// Removed has every column of a row that write-back has deleted, so that it can be put back whole.
+	Removed map[string]*string `json:"removed,omitempty"`
 
 	stored string // as the store has it
 }
@@ -107,28 +115,27 @@ type cell struct {
 
 func (t *table) convert(row []cell, zone *time.Location) {
 	for i := range row {
-		if c := t.used[i]; c.path != "" && row[i].text != nil {
-			row[i].value, row[i].err = importer.FromPostgres(c.fieldType, *row[i].text, c.isArray, zone)
+		if c := t.used[i]; c.path != "" && row[i].text != nil && row[i].err == nil {
+			row[i].value, row[i].err = c.read(*row[i].text, zone)
 		}
 	}
 }
 
 // take brings the shadow up to a row, which has a cell for each column that is used. A value that is only spelled anew stays as it is.
-func (s *shadow) take(t *table, row []cell) {
+func (s *shadow) take(t *table, row []cell, zone *time.Location) {
 	if s.Locators == nil {
 		s.Locators = map[string]*string{}
 	}
-	s.Values[lifeOf] = live
+	s.Values[lifeOf], s.Removed = live, nil
 	for i, c := range t.used {
 		if row[i].isOmitted {
 			continue
 		} else if t.isLocator(c) {
 			s.Locators[c.name] = row[i].text
 		}
-		if c.path == "" {
+		if s.noteUnreadable(c.name, row[i].err); c.path == "" || row[i].err != nil {
 			continue
-		}
-		if s.noteUnreadable(c.name, row[i].err); row[i].err == nil && !importer.Same(c.fieldType, s.Values[c.path], row[i].value) {
+		} else if !c.isSame(s.Values[c.path], row[i].value, zone) {
 			s.Values[c.path] = row[i].value
 		}
 	}
@@ -164,8 +171,15 @@ func idOf(columns []*column, texts map[string]*string) string {
 			parts[i] = url.PathEscape(parts[i])
 		}
 	}
-	return strings.Join(parts, ",")
+	id := strings.Join(parts, ",")
+	if len(id) > longestID {
+		return fmt.Sprintf("%s...%x", strings.ToValidUTF8(id[:longestID/2], ""), xxh3.HashString128(id).Bytes())
+	}
+	return id
 }
+
+// longestID is well over what the cluster accepts, and well under what an index does. A longer id is only ever listed as a problem.
+const longestID = 1024
 
 // idIn returns the id of a row.
 func (t *table) idIn(row []cell) string {
@@ -177,11 +191,11 @@ func (t *table) idIn(row []cell) string {
 }
 
 // keyOf undoes [idOf]. It returns nil if the id is not of such a key.
-func keyOf(columns []*column, id string) map[string]any {
+func keyOf(columns []*column, id string) map[string]*string {
 	if len(columns) == 1 {
-		return map[string]any{columns[0].name: id}
+		return map[string]*string{columns[0].name: &id}
 	}
-	parts, texts := strings.Split(id, ","), map[string]any{}
+	parts, texts := strings.Split(id, ","), map[string]*string{}
 	if len(parts) != len(columns) {
 		return nil
 	}
@@ -190,7 +204,7 @@ func keyOf(columns []*column, id string) map[string]any {
 		if err != nil {
 			return nil
 		}
-		texts[c.name] = text
+		texts[c.name] = &text
 	}
 	return texts
 }

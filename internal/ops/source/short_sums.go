@@ -7,6 +7,8 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -62,7 +64,9 @@ func (t *table) isSum(path string) bool {
 // tellOfShortSum also gives the line the row's new figures, so that it ends once the record has those.
 func (p *planning) tellOfShortSum(ctx context.Context, s *step, detail string) error {
 	record, _, _, err := p.Client.Locate(ctx, s.space, s.table.shape.Name, s.id, p.Version)
-	if err != nil || record == nil {
+	if admin.Is(err, model.Quarantined) {
+		return nil
+	} else if err != nil || record == nil {
 		return err
 	}
 	var lost values
@@ -71,10 +75,10 @@ func (p *planning) tellOfShortSum(ctx context.Context, s *step, detail string) e
 	}
 	var changes []string
 	for _, path := range s.changedSums() {
-		was, _ := s.was[path].(float64)
+		was, recorded := figure(s.was[path]), figure(valueAt(record, path))
 		is, isFigure := p.shadows[s.key].Values[path].(float64)
-		if figure, _ := valueAt(record, path).(float64); isFigure && figure != was {
-			changes = append(changes, fmt.Sprintf("%s went from %.15g to %.15g in the row, and goes from %.15g to %.15g in the record", path, was, is, figure, figure+is-was))
+		if isFigure && recorded != was {
+			changes = append(changes, fmt.Sprintf("%s went from %.15g to %.15g in the row, and goes from %.15g to %.15g in the record", path, was, is, recorded, recorded+is-was))
 			lost[path] = is
 		}
 	}

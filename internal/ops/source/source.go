@@ -2,16 +2,19 @@
 // sends their changes as the edits of an ordinary program, and writes some fields back.
 //
 // All that it knows is in a schema of that database, and one connection, which holds a lock, does all its writing. So a second
-// instance can take over at any moment, and after any failure it starts again from what has been committed. Three rules make it safe:
+// instance can take over at any moment, and after any failure it starts again from what has been committed. Five rules make it safe:
 //
 //   - It keeps a shadow of each row, and an edit is the difference between a row and its shadow. So the first copy, a copy after a
 //     lost slot, the stream and a retry all work alike, and what it has written back is not echoed.
 //   - A batch of edits commits with its numbers, its shadows and its place in the stream before it is sent. The journal keeps it, to
 //     send again after a crash or a restore.
 //   - It writes a record to a row only if the record has all of the row's changes, and the row has not changed since.
+//   - The stream and the feed only say where to look. Whatever they cannot name exactly causes that side to be compared with the shadows.
+//   - It checks the tables before it publishes, copies or writes them, and deletes on neither side without proof.
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,6 +83,9 @@ type refusal struct{ error }
 
 func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
 
+// untranslatable is the code of a character that PostgreSQL cannot convert. See [charset.ofRows].
+const untranslatable = "22P05"
+
 var errRestored = errors.New("the cluster has been restored")
 
 // Run follows the tables until ctx ends, and then returns nil. It waits through any outage of either side.
@@ -89,7 +95,9 @@ func (s *Source) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		} else if admin.Is(err, model.UpgradeRequired) {
-			return fmt.Errorf("%w. Drop the schema %s, and start the source at a later version", err, s.Name)
+			return fmt.Errorf("%w. Drop the schema %s, and start the source at a later version. Records that then have no row are listed in its problems", err, s.Name)
+		} else if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == untranslatable {
+			return fmt.Errorf("%w. Mend the row that has it, and start once with --copy-again", err)
 		} else if isFinal(err) {
 			return err
 		}
@@ -111,14 +119,20 @@ func isFinal(err error) bool {
 type session struct {
 	*Source
 	*store
+	stream  *stream
 	tables  mapping
 	catalog *schema.Catalog
 	version *schema.Version
 	back    writeBack
+	// quarantined has the spaces for which edits wait in the journal.
+	quarantined map[string]bool
+	// comparing is the comparison that is under way, or nil, and lastCompared the space of the latest.
+	comparing    *comparison
+	lastCompared string
 	// found has, during a copy, the spaces that had a record of each id when that began.
 	found map[key][]string
 	// When each chore was last done.
-	beaten, measured, checked, mapped, trimmed time.Time
+	beaten, measured, checked, mapped, released, resumed, asked, trimmed time.Time
 }
 
 func (s *Source) attempt(ctx context.Context) error {
@@ -127,29 +141,50 @@ func (s *Source) attempt(ctx context.Context) error {
 		return err
 	}
 	defer db.close()
-	r := &session{Source: s, store: db, back: newWriteBack()}
+	r := &session{Source: s, store: db, back: newWriteBack(), quarantined: map[string]bool{}}
 	if err := r.measure(ctx); err != nil { // the slot grows most while the cluster is away
 		return err
 	} else if err := r.prepare(ctx); err != nil {
 		return err
-	} else if err := r.recover(ctx); err != nil {
+	} else if r.stream, err = connectStream(ctx, s, db); err != nil {
 		return err
 	}
-	stream, err := connectStream(ctx, s, db.slot, r.tables)
-	if err != nil {
-		return err
+	defer r.stream.close()
+	if err := r.start(ctx); err != nil {
+		return r.explain(ctx, err)
 	}
-	defer stream.close()
-	if !r.state.IsCopied {
-		if err := r.copyTables(ctx, stream); err != nil {
-			return err
-		}
-	}
-	if err = r.follow(ctx, stream); errors.Is(err, errColumnsChanged) {
+	if err = r.follow(ctx); errors.Is(err, errColumnsChanged) {
 		r.state.IsCopied = false // or the stream would stop at the same place again
 		return errors.Join(err, r.saveNow(ctx))
 	}
-	return err
+	return r.explain(ctx, err)
+}
+
+// start brings the cluster up to the journal, and to the tables if they must be copied. It makes its last checks before its first change.
+func (r *session) start(ctx context.Context) error {
+	if !r.state.IsCopied {
+		if err := r.checkCopy(ctx); err != nil {
+			return err
+		} else if err := r.publish(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.saveOrCreate(ctx); err != nil {
+		return err
+	}
+	r.CopyAgain = false
+	if err := r.recover(ctx); err != nil || r.state.IsCopied {
+		return err
+	}
+	return r.copyTables(ctx)
+}
+
+// explain returns the change to the tables that has made a statement fail, if there is one, and otherwise that failure.
+func (r *session) explain(ctx context.Context, err error) error {
+	if _, isOfDatabase := errors.AsType[*pgconn.PgError](err); !isOfDatabase || !isFinal(err) {
+		return err
+	}
+	return cmp.Or(r.checkTables(ctx), err)
 }
 
 // prepare matches the tables with the collections, and decides whether they must be copied.
@@ -170,48 +205,42 @@ func (r *session) prepare(ctx context.Context) error {
 	case r.state.Fingerprint != r.version.Fingerprint:
 		return refuse("this source began at another version than the cluster's %d. To start as new, drop the schema %s", r.Version, r.Name)
 	}
-	if r.tables, err = mapTables(ctx, r.conn, r.Source, r.catalog, r.version); err != nil {
+	if r.tables, err = r.inspect(ctx); err != nil {
+		return err
+	} else if err := r.carryOverNames(ctx); err != nil {
 		return err
 	}
-	if gone := r.tables.lacks(r.state.Fields); gone != "" && !r.CopyAgain {
+	if r.CopyAgain {
+		r.state.Confirmed = 0
+	} else if gone := r.tables.lacks(r.state.Fields); gone != "" {
 		return refuse("no column gives %s any more. If the column was renamed, name it with --column. Otherwise start once with --copy-again", gone)
 	}
-	if r.state.IsCopied && !r.CopyAgain {
-		if err := r.checkSlot(ctx); err != nil {
-			return err
-		}
+	if r.state.Confirmed == 0 || r.tables.signature() != r.state.Signature {
+		r.state.Fields, r.state.IsCopied = r.tables.fields(), false
 	}
-	signature := r.tables.signature()
-	if signature != r.state.Signature && !r.CopyAgain {
-		if err := r.checkNoneEmptied(ctx); err != nil {
-			return err
-		}
+	if r.state.Confirmed == 0 {
+		return nil
 	}
-	if r.CopyAgain || signature != r.state.Signature {
-		r.state.Signature, r.state.Fields, r.state.IsCopied = signature, r.tables.fields(), false
-	}
-	if err := r.saveNow(ctx); err != nil {
-		return err
-	}
-	r.CopyAgain = false
-	return nil
+	return r.checkSlot(ctx)
 }
 
 // follow takes turns between the stream, the feed and the chores.
-func (r *session) follow(ctx context.Context, stream *stream) error {
+func (r *session) follow(ctx context.Context) error {
 	r.Observer.Say("following")
 	chunks, news := make(chan chunk, 2*batchRows), make(chan news, roundRecords)
 	group, ctx := errgroup.WithContext(ctx)
 	from, feed, writer := r.state.Place, r.feedRequest(), r.state.Writer
-	group.Go(func() error { return stream.read(ctx, from, chunks) })
+	r.stream.tables = r.tables
+	r.stream.confirm(r.state.Confirmed)
+	group.Go(func() error { return r.stream.read(ctx, from, chunks) })
 	group.Go(func() error { return readFeed(ctx, r.Client, feed, writer, r.tables, news) })
 	group.Go(func() (err error) {
 		chores := time.NewTicker(tick)
 		defer chores.Stop()
-		in := &intake{session: r, stream: stream, chunks: chunks, ahead: make(chan *stretch, 1)}
+		in := &intake{session: r, chunks: chunks, ahead: make(chan *stretch, 1)}
 		for err == nil {
 			wanted := news
-			if len(r.back.next.changed) >= roundRecords {
+			if len(r.back.next.leads) >= roundRecords {
 				wanted = nil
 			}
 			select {

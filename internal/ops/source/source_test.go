@@ -15,7 +15,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/source"
 	"github.com/shapeshift-sync/shapeshift/lab/postgres"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func (w *world) lastEdits(space string, count int) (ops []string) {
@@ -187,13 +186,13 @@ func TestMistakesAreNamedWithTheirCures(t *testing.T) {
 	w := newWorld(t)
 	w.sql(`CREATE TABLE keyless (title text); CREATE TABLE nameless (id text PRIMARY KEY); ALTER TABLE nameless REPLICA IDENTITY NOTHING;
 		CREATE TABLE elder (id text PRIMARY KEY); CREATE TABLE heir () INHERITS (elder);
-		CREATE TABLE loose (id text PRIMARY KEY, wo_id text); CREATE TABLE computed (id text PRIMARY KEY, crew text GENERATED ALWAYS AS (id) STORED)`)
+		CREATE TABLE loose (id text PRIMARY KEY, wo_id text); CREATE TABLE computed (id text PRIMARY KEY, crew text GENERATED ALWAYS AS (id) VIRTUAL)`)
 	for want, spoil := range map[string]func(*source.Source){
 		"has no table nothing":           func(s *source.Source) { s.Tables[0] = "nothing=jobs" },
 		"It has jobs":                    func(s *source.Source) { s.Tables[0] = "wo=orders" },
 		"inherit from public.elder":      func(s *source.Source) { s.Tables[0] = "elder=jobs" },
 		"has no primary key":             func(s *source.Source) { s.Tables[0] = "keyless=jobs" },
-		"REPLICA IDENTITY FULL":          func(s *source.Source) { s.Tables[0] = "nameless=jobs" },
+		"REPLICA IDENTITY DEFAULT":       func(s *source.Source) { s.Tables[0] = "nameless=jobs" },
 		"needs exactly one foreign key":  func(s *source.Source) { s.Tables[1], s.WriteBack = "loose=jobs.parts", nil },
 		"is generated":                   func(s *source.Source) { s.Tables, s.WriteBack = []string{"computed=jobs"}, nil },
 		"a --table must fill jobs too":   func(s *source.Source) { s.Tables, s.WriteBack = s.Tables[1:], nil },
@@ -379,13 +378,7 @@ func TestWriteBackOutlastsTheLog(t *testing.T) {
 	must.Get(ana.Space("d1:a").Delete("jobs.parts", "p1"))
 	must.Get(ana.Space("d1:a").Create("jobs", "new", fields{"title": "Leak", "parts": []any{fields{"id": "p9", "sku": "seal"}}}))
 	w.sync(ana)
-	head, seq := ana.Space("d1:a").Cursor(), uint64(0)
-	w.awaits(true, func() any {
-		seq++
-		filler := lens.NamedOp{Op: "create", Collection: "samples", ID: fmt.Sprint(seq % 20), Set: fields{"extra": fmt.Sprint(seq, strings.Repeat("x", 900_000))}}
-		must.Get(w.client.Submit(t.Context(), "d1:a", model.Edits{Version: 1, Writer: "filler", Edits: []model.Edit{{Seq: seq, Ops: []lens.NamedOp{filler}}}}))
-		return must.Get(w.client.Log(t.Context(), "d1:a", 0)).Floor > head
-	})
+	w.trimLog("d1:a")
 	w.start()
 	w.selects("closed", "SELECT status FROM wo WHERE id = 'j1'")
 }

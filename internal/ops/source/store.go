@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,17 +11,19 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/segmentio/encoding/json"
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
-// storeFormat is the number of the layout below, and of the JSON in it.
-const storeFormat = 1
+// storeFormat is the number of the layout, and of the JSON in it.
+const storeFormat = 2
 
-// In a statement, @ stands for the source's schema.
+// createStore makes the layout of format 1, to which [toFormat2] is added. In a statement, @ stands for the source's schema.
 const createStore = `CREATE SCHEMA IF NOT EXISTS @;
 	CREATE TABLE @.state (data text NOT NULL);
 	CREATE TABLE @.spaces (name text PRIMARY KEY, data text NOT NULL);
@@ -40,8 +43,14 @@ const createStore = `CREATE SCHEMA IF NOT EXISTS @;
 var sessionSettings = map[string]string{
 	"client_encoding": "UTF8", "synchronous_commit": "on", "statement_timeout": "0", "idle_session_timeout": "0", "jit": "off",
 	"default_transaction_isolation": "read committed", "row_security": "off", "idle_in_transaction_session_timeout": "0",
+	"lock_timeout": "0", "default_transaction_read_only": "off", "default_transaction_deferrable": "off", "array_nulls": "on", "quote_all_identifiers": "off",
 	"tcp_keepalives_idle": "30", "tcp_keepalives_interval": "10", "tcp_keepalives_count": "3",
 }
+
+// pinSettings fixes how values are written out, and ends a timeout that older releases lack. These are not among the connection's
+// parameters, so that a write can have the database's own again, as its triggers and defaults expect.
+const pinSettings = `SET DateStyle = ISO; SET TimeZone = UTC; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
+	SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'`
 
 const (
 	// leastServer is the first release of PostgreSQL whose stream carries messages.
@@ -56,8 +65,16 @@ var validName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,47}$`)
 type store struct {
 	conn         *pgx.Conn
 	schema, slot string
-	state        state
-	spaces       map[string]*space
+	// release is the server's, as in 180001, and system tells it from a server that was made apart.
+	release int
+	system  string
+	charset charset
+	// isNew says that the schema has yet to be made.
+	isNew  bool
+	state  state
+	spaces map[string]*space
+	// hasVerdicts is false if none is open.
+	hasVerdicts bool
 	// shadowCommits counts the commits that have changed a shadow.
 	shadowCommits int64
 }
@@ -70,6 +87,14 @@ type state struct {
 	Signature string   `json:"signature"`
 	Fields    []string `json:"fields"`
 	IsCopied  bool     `json:"isCopied"`
+	// Marks has, by collection, how each table stood at that copy.
+	Marks map[string]mark `json:"marks,omitempty"`
+	// WrittenBack has the collections that were written back at that copy.
+	WrittenBack []string `json:"writtenBack,omitempty"`
+	// Confirmed is the end of a transaction that the shadows have, in the WAL of System, and the slot is never told of a later one.
+	// It is 0 while there is no slot that must be accounted for: at first, and after --copy-again.
+	Confirmed pglogrepl.LSN `json:"confirmed,omitempty"`
+	System    string        `json:"system,omitempty"`
 	// Place is how far the shadows have followed the stream, and Batches how many batches have been planned.
 	Place   place `json:"place"`
 	Batches int64 `json:"batches"`
@@ -85,6 +110,11 @@ type space struct {
 	Decided uint64 `json:"decided"`
 	// Cursor is how far write-back has followed the feed.
 	Cursor string `json:"cursor,omitempty"`
+	// IsOlder says that the space had edits before the source began.
+	IsOlder bool `json:"isOlder,omitempty"`
+	// IsInDoubt says that the feed has told of changes which it could not name, and doubts counts how often in this attempt.
+	IsInDoubt bool `json:"isInDoubt,omitempty"`
+	doubts    int
 }
 
 func configFor(s *Source) (*pgx.ConnConfig, error) {
@@ -94,6 +124,7 @@ func configFor(s *Source) (*pgx.ConnConfig, error) {
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	config.RuntimeParams["application_name"] = s.Name
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, pinSettings).Close() }
 	return config, nil
 }
 
@@ -127,15 +158,15 @@ func (db *store) close() { _ = db.conn.Close(context.Background()) } // the serv
 func (db *store) sql(statement string) string { return strings.ReplaceAll(statement, "@", db.schema) }
 
 func (db *store) checkServer(ctx context.Context, name string) error {
-	var release int
 	var level string
 	var isStandby bool
 	err := db.conn.QueryRow(ctx, `SELECT current_setting('server_version_num')::int, current_setting('wal_level'), pg_is_in_recovery(),
-		$1 || '_' || (SELECT oid FROM pg_database WHERE datname = current_database())`, name).Scan(&release, &level, &isStandby, &db.slot)
+		$1 || '_' || (SELECT oid FROM pg_database WHERE datname = current_database()), current_setting('server_encoding'),
+		(SELECT system_identifier::text FROM pg_control_system())`, name).Scan(&db.release, &level, &isStandby, &db.slot, &db.charset, &db.system)
 	switch {
 	case err != nil:
 		return err
-	case release < leastServer:
+	case db.release < leastServer:
 		return refuse("the source needs PostgreSQL 14 or later")
 	case isStandby:
 		return fmt.Errorf("the database is a standby, and the source needs the primary")
@@ -163,19 +194,45 @@ func (db *store) load(ctx context.Context) error {
 	if err := db.conn.QueryRow(ctx, db.sql("SELECT to_regclass('@.state') IS NOT NULL")).Scan(&exists); err != nil {
 		return err
 	} else if !exists {
-		db.state = state{Format: storeFormat, Writer: "source-" + rand.Text()[:12]}
-		_, err := db.conn.Exec(ctx, db.sql(createStore)+db.sql("; INSERT INTO @.state VALUES ('"+encode(db.state)+"')"))
-		return err
+		db.state, db.isNew = state{Format: storeFormat, Writer: "source-" + rand.Text()[:12]}, true
+		return nil
 	}
 	var name, data string
 	if err := db.conn.QueryRow(ctx, db.sql("SELECT data FROM @.state")).Scan(&data); err != nil {
 		return err
-	} else if err := json.Unmarshal([]byte(data), &db.state); err != nil || db.state.Format != storeFormat {
+	} else if err := json.Unmarshal([]byte(data), &db.state); err != nil || db.state.Format < 1 || db.state.Format > storeFormat {
 		return refuse("the schema %s was not written by a source of this release or an earlier one", db.schema)
 	}
 	rows, _ := db.conn.Query(ctx, db.sql("SELECT name, data FROM @.spaces"))
 	_, err := pgx.ForEachRow(rows, []any{&name, &data}, func() error { return json.Unmarshal([]byte(data), db.space(name)) })
+	if err == nil && db.state.Format < storeFormat {
+		return db.upgrade(ctx)
+	}
 	return err
+}
+
+// saveOrCreate stores the state. A source makes its schema only once nothing is left to refuse.
+func (db *store) saveOrCreate(ctx context.Context) error {
+	if !db.isNew {
+		return db.saveNow(ctx)
+	}
+	db.isNew = false
+	return db.inTransaction(ctx, func(c *commit) error {
+		c.queue("INSERT INTO @.state VALUES ($1)", c.charset.fit(encode(c.state)))
+		_, err := db.conn.Exec(ctx, db.sql(createStore+";"+toFormat2))
+		return err
+	})
+}
+
+// inTransaction commits what some work does on the connection together with what it queues, which comes last.
+func (db *store) inTransaction(ctx context.Context, work func(*commit) error) error {
+	return pgx.BeginFunc(ctx, db.conn, func(pgx.Tx) error {
+		c := db.begin()
+		if err := work(c); err != nil {
+			return err
+		}
+		return c.do(ctx)
+	})
 }
 
 func (db *store) space(name string) *space {
@@ -212,7 +269,7 @@ func (c *commit) do(ctx context.Context) error {
 	return c.conn.SendBatch(ctx, &c.Batch).Close()
 }
 
-func (c *commit) saveState() { c.queue("UPDATE @.state SET data = $1", encode(c.state)) }
+func (c *commit) saveState() { c.queue("UPDATE @.state SET data = $1", c.charset.fit(encode(c.state))) }
 
 func (db *store) saveNow(ctx context.Context) error {
 	c := db.begin()
@@ -231,9 +288,10 @@ func (c *commit) saveSpaces(names []string) {
 // shadows has some rows' shadows. That of a row which the source has never seen is empty.
 type shadows map[key]*shadow
 
-func columnsOf(keys []key) (tables, ids []string) {
+// columnsOf returns some keys as the source's tables have them.
+func (db *store) columnsOf(keys []key) (tables, ids []string) {
 	for _, k := range keys {
-		tables, ids = append(tables, k.table), append(ids, k.id)
+		tables, ids = append(tables, k.table), append(ids, db.charset.storedID(k.id))
 	}
 	return tables, ids
 }
@@ -249,7 +307,7 @@ func (db *store) loadShadows(ctx context.Context, into shadows, keys []key) erro
 	if len(missing) == 0 {
 		return nil
 	}
-	tables, ids := columnsOf(missing)
+	tables, ids := db.columnsOf(missing)
 	// The offset keeps the planner to the primary key, however small the table was when it last looked.
 	rows, _ := db.conn.Query(ctx, db.sql(`SELECT at, data FROM unnest($1::text[], $2::text[]) WITH ORDINALITY k(name, id, at),
 		LATERAL (SELECT data FROM @.shadows s WHERE s."table" = k.name AND s.id = k.id OFFSET 0) found`), tables, ids)
@@ -271,10 +329,11 @@ func (db *store) loadShadows(ctx context.Context, into shadows, keys []key) erro
 func (c *commit) saveShadows(all shadows, keys []key) {
 	var tables, ids, parents, data []string
 	texts := make([]string, len(keys))
-	onAllCores(len(keys), func(i int) { texts[i] = encode(all[keys[i]]) })
+	onAllCores(len(keys), func(i int) { texts[i] = c.charset.fit(encode(all[keys[i]])) })
 	for i, k := range keys {
 		if s, text := all[k], texts[i]; text != s.stored {
-			tables, ids, parents, data = append(tables, k.table), append(ids, k.id), append(parents, s.Values.text(parentOf)), append(data, text)
+			tables, ids, data = append(tables, k.table), append(ids, c.charset.storedID(k.id)), append(data, text)
+			parents = append(parents, c.charset.storedID(cmp.Or(s.Values.text(parentOf), s.Values.text(spaceOf))))
 			s.stored = text
 		}
 	}

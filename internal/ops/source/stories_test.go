@@ -29,7 +29,7 @@ func TestARoleThatOwnsNothingIsEnough(t *testing.T) {
 	s.URL = address.String()
 	w.refuses(s, "Run ALTER ROLE")
 	w.sql("ALTER ROLE %s REPLICATION", role)
-	const publication = "CREATE PUBLICATION \"shapeshift_source\" FOR TABLE public.wo, public.part WITH (publish_via_partition_root)"
+	const publication = "CREATE PUBLICATION \"shapeshift_source\" FOR TABLE public.wo, public.part WITH (publish_via_partition_root, publish_generated_columns = stored)"
 	w.refuses(s, publication)
 	w.sql(publication)
 	w.follow(s)
@@ -105,11 +105,11 @@ func TestAStopInACopyOrALongTransactionDoublesNothing(t *testing.T) {
 	w.sql("DELETE FROM wo WHERE id = 'j2'; UPDATE wo SET minutes = 2 WHERE id IN ('k1', 'k17000')")
 	stop := w.start()
 	w.hears("following")
-	w.sql("UPDATE wo SET minutes = minutes + 1; UPDATE wo SET minutes = minutes + 1")
+	w.sql("%s", strings.Repeat("UPDATE wo SET minutes = minutes + 1;", 8)) // more rows than one piece has
 	w.selects("t", "SELECT (data::jsonb -> 'place' -> 'events')::int > 0 FROM shapeshift_source.state")
 	stop()
 	w.start()
-	w.selects("51038", "SELECT sum(minutes) FROM wo")
+	w.selects("153056", "SELECT sum(minutes) FROM wo")
 	w.hasConflicts(0)
 }
 
@@ -166,6 +166,9 @@ func TestARestoreThatSetsEditsAsideKeepsTheDatabasesOwn(t *testing.T) {
 		op := lens.NamedOp{Op: "update", Collection: "jobs", ID: "j2", Set: set}
 		must.Get(w.client.Submit(t.Context(), "d1:a", model.Edits{Version: 1, Writer: "office", Edits: []model.Edit{{Seq: uint64(seq + 1), Ops: []lens.NamedOp{op}}}}))
 	}
+	w.selects("checked 999", "SELECT status, minutes FROM wo WHERE id = 'j2'")
+	t.Log("a sum goes back only once the line has been deleted, since a device might be away")
+	w.sql("DELETE FROM shapeshift_source.problems WHERE id = 'j2'")
 	w.settles()
 	w.selects("checked 11", "SELECT status, minutes FROM wo WHERE id = 'j2'")
 }
@@ -357,8 +360,8 @@ func TestARefusalOutdatesTheBatchThatWasPlannedMeanwhile(t *testing.T) {
 	w := newWorld(t)
 	w.start()
 	w.demands("minutes < 100")
-	w.sql(`UPDATE wo SET minutes = 200, status = 'wip' WHERE id = 'j1';
-		INSERT INTO wo (id, title, crew) SELECT 'k' || i, 'Fills the first batch', 'b' FROM generate_series(1, 8192) i;
+	w.sql(`BEGIN; UPDATE wo SET minutes = 200, status = 'wip' WHERE id = 'j1';
+		INSERT INTO wo (id, title, crew) SELECT 'k' || i, 'Fills the first batch', 'b' FROM generate_series(1, 8192) i; COMMIT;
 		UPDATE wo SET minutes = 20 WHERE id = 'j1'`)
 	w.shows("d1:a", "jobs", "j1", fields{"minutes": 20, "status": "wip"})
 	w.settles()

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,18 +19,20 @@ import (
 )
 
 const (
-	// A batch ends with the transaction that takes it to batchRows or batchBytes. A longer transaction is cut into pieces of that size.
+	// A batch ends with the transaction that takes it to batchRows or batchBytes.
 	batchRows, batchBytes = 8192, 8 << 20
+	// A transaction is kept whole up to pieceRows and pieceBytes, which bound the memory. A longer one is cut into pieces of that size.
+	pieceRows, pieceBytes = 16 * batchRows, 8 * batchBytes
+	// roomBytes is how much is read ahead of the batches.
+	roomBytes = 4 * batchBytes
 	// statusEvery is how often the server is told how far the slot may go, which also shows that the source is alive.
 	statusEvery = time.Second
 	// silence is how long the server may leave those unanswered.
 	silence = time.Minute
 )
 
-// textSettings pin how values are written out.
-var textSettings = map[string]string{
-	"replication": "database", "DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "3", "bytea_output": "hex",
-}
+// streamSettings has the server answer within half of silence, even while it skips a long transaction.
+var streamSettings = map[string]string{"replication": "database", "wal_sender_timeout": "60s"}
 
 var errColumnsChanged = errors.New("the tables' columns, partitions or publication have changed, so they are compared with their records again")
 
@@ -75,6 +78,7 @@ type chunk struct {
 type stream struct {
 	conn       *pgconn.PgConn
 	name, slot string
+	charset    charset
 	tables     mapping
 	confirmed  atomic.Uint64
 	// room bounds the bytes of the chunks that have been read and not taken.
@@ -83,25 +87,35 @@ type stream struct {
 	layouts map[uint32][]int
 }
 
-func connectStream(ctx context.Context, s *Source, slot string, tables mapping) (*stream, error) {
+func connectStream(ctx context.Context, s *Source, db *store) (*stream, error) {
 	config, err := configFor(s)
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(config.RuntimeParams, textSettings)
+	maps.Copy(config.RuntimeParams, streamSettings)
+	config.RuntimeParams["client_encoding"] = string(db.charset.ofRows())
 	conn, err := pgconn.ConnectConfig(ctx, &config.Config)
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == "42501" {
 		return nil, refuse("%v. Run ALTER ROLE %s REPLICATION", failure, pgx.Identifier{config.User}.Sanitize())
 	}
-	return &stream{conn: conn, name: s.Name, slot: slot, tables: tables, room: semaphore.NewWeighted(4 * batchBytes), layouts: map[uint32][]int{}}, err
+	return &stream{conn: conn, name: s.Name, slot: db.slot, charset: db.charset.ofRows(), room: semaphore.NewWeighted(roomBytes), layouts: map[uint32][]int{}}, err
 }
 
 func (s *stream) close() { _ = s.conn.Close(context.Background()) } // the slot has all that matters
 
+func (s *stream) exec(ctx context.Context, sql string) *pgconn.MultiResultReader {
+	return s.conn.Exec(ctx, s.charset.encode(sql))
+}
+
+func (s *stream) cellOf(data []byte) cell {
+	text, err := s.charset.decode(data)
+	return cell{text: &text, err: err}
+}
+
 // confirm lets the slot forget what has been committed up to a point.
 func (s *stream) confirm(end pglogrepl.LSN) { s.confirmed.Store(uint64(end)) }
 
-func (c *chunk) weight() int64 { return int64(min(c.bytes, batchBytes)) }
+func (c *chunk) weight() int64 { return int64(min(c.bytes, roomBytes)) }
 
 // taken makes room for more chunks.
 func (s *stream) taken(c chunk) chunk {
@@ -109,40 +123,47 @@ func (s *stream) taken(c chunk) chunk {
 	return c
 }
 
-func (r *session) checkSlot(ctx context.Context) error {
-	var isWhole bool
-	err := r.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost')", r.slot).Scan(&isWhole)
-	if err == nil && !isWhole {
-		return refuse("the replication slot %s has been dropped, or has lost its WAL, as happens after a failover or beyond max_slot_wal_keep_size. "+
-			"Start once with --copy-again, which sends whatever has changed meanwhile", r.slot)
-	}
-	return err
-}
-
-// read sends on the events that come after a place, until ctx ends.
+// read sends on the events that come after a place and after what has been confirmed, until ctx ends.
 func (s *stream) read(ctx context.Context, from place, chunks chan<- chunk) error {
 	arguments := []string{"proto_version '1'", "messages 'true'", "publication_names '" + s.name + "'"}
-	if err := pglogrepl.StartReplication(ctx, s.conn, s.slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: arguments}); err != nil {
+	if err := pglogrepl.StartReplication(ctx, s.conn, s.slot, pglogrepl.LSN(s.confirmed.Load()), pglogrepl.StartReplicationOptions{PluginArgs: arguments}); err != nil {
 		return err
 	}
 	socket := s.conn.Conn()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { // apart from the reading, which stops while the cluster is away
 		defer socket.Close()
-		for beats := time.Tick(statusEvery); ; {
+		for told, beats := uint64(0), time.Tick(statusEvery); ; {
 			select {
 			case <-beats:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			at := pglogrepl.LSN(s.confirmed.Load())
-			if err := pglogrepl.SendStandbyStatusUpdate(ctx, s.conn, pglogrepl.StandbyStatusUpdate{WALWritePosition: at, ReplyRequested: true}); err != nil {
+			var statuses []byte
+			if at := s.confirmed.Load(); at != told {
+				statuses, told = appendStatus(nil, at), at
+			}
+			if _, err := socket.Write(appendStatus(statuses, 0)); err != nil {
 				return err
 			}
 		}
 	})
 	group.Go(func() error { return s.decode(ctx, from, chunks) })
 	return group.Wait()
+}
+
+// appendStatus appends a message that asks for an answer, and says how far the stream has been flushed.
+//
+// Under synchronous_standby_names = '*', any sender whose last message has a position may be chosen as the standby for which all commits wait.
+// So each position is followed at once by a message with none. For the moment between, it confirms only what the real standbys have,
+// since the source's own commit of that position has returned.
+func appendStatus(to []byte, flushed uint64) []byte {
+	status := []byte{pglogrepl.StandbyStatusUpdateByteID}
+	for _, field := range []uint64{flushed, flushed, 0, 0} { // written, flushed, applied, and the time
+		status = binary.BigEndian.AppendUint64(status, field)
+	}
+	to, _ = (&pgproto3.CopyData{Data: append(status, 1)}).Encode(to) // only a huge message fails
+	return to
 }
 
 // next returns the next message of the plugin, and its size.
@@ -193,8 +214,8 @@ func (s *stream) decode(ctx context.Context, from place, chunks chan<- chunk) er
 		case *pglogrepl.RelationMessage:
 			err = s.layOut(m)
 		case *pglogrepl.TruncateMessage:
-			if t := s.tables.find(func(t *table) bool { return slices.Contains(m.RelationIDs, t.oid) }); t != nil && !isPast {
-				err = errTruncated(t)
+			if !isPast {
+				err = s.tables.checkTruncate(m)
 			}
 		case *pglogrepl.InsertMessage:
 			e, err = s.eventOf(m.RelationID, nil, m.Tuple)
@@ -211,7 +232,7 @@ func (s *stream) decode(ctx context.Context, from place, chunks chan<- chunk) er
 				open.events, open.bytes = append(open.events, *e), open.bytes+size
 			}
 		}
-		if open.end == 0 && len(open.events) < batchRows && open.bytes < batchBytes {
+		if open.end == 0 && len(open.events) < pieceRows && open.bytes < pieceBytes {
 			continue
 		} else if err := s.room.Acquire(ctx, open.weight()); err != nil {
 			return err
@@ -233,6 +254,7 @@ func (s *stream) layOut(m *pglogrepl.RelationMessage) error {
 	}
 	layout := slices.Repeat([]int{-1}, len(t.used))
 	for at, c := range m.Columns {
+		c.Name, _ = s.charset.decode([]byte(c.Name)) // if it cannot be read, it is the name of none that is used
 		if i := slices.Index(t.used, t.column(c.Name)); i >= 0 && t.used[i].oid == c.DataType {
 			layout[i] = at
 		} else if t.fieldFor(c.Name) != nil {
@@ -261,14 +283,16 @@ func (s *stream) eventOf(relation uint32, before, after *pglogrepl.TupleData) (*
 		row := make([]cell, len(t.used))
 		for i, at := range s.layouts[relation] {
 			if c := tuple.Columns[at]; c.DataType == pglogrepl.TupleDataTypeText {
-				row[i].text = new(string(c.Data))
+				row[i] = s.cellOf(c.Data)
 			} else {
 				row[i].isOmitted = c.DataType == pglogrepl.TupleDataTypeToast
 			}
 		}
 		return row
 	}
-	if after == nil {
+	if before != nil && !t.hasKey(cells(before)) {
+		return nil, fmt.Errorf("a change to %s has come without its key: %w", t.name, errColumnsChanged)
+	} else if after == nil {
 		return &event{table: t, action: removed, id: t.idIn(cells(before))}, nil
 	}
 	e := &event{table: t, action: stored, row: cells(after)}
@@ -286,4 +310,8 @@ func (s *stream) eventOf(relation uint32, before, after *pglogrepl.TupleData) (*
 		e.formerID = t.idIn(former)
 	}
 	return e, nil
+}
+
+func (t *table) hasKey(row []cell) bool {
+	return !slices.ContainsFunc(t.key, func(c *column) bool { return row[slices.Index(t.used, c)].text == nil })
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/source"
 	"github.com/shapeshift-sync/shapeshift/lab/postgres"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -70,13 +71,16 @@ type world struct {
 	client   *admin.Client
 	// migrations is the folder from which devices are built.
 	migrations string
+	// version is that of [world.shows] and [world.writes], and seqs has the latter's numbers.
+	version uint32
+	seqs    map[string]uint64
 
 	mu   sync.Mutex
 	said []string
 }
 
 func newFront(t *testing.T, server *postgres.Server) *world {
-	w := &world{T: t, migrations: "testdata/migrations", database: must.Get(server.NewDatabase(t.Context()))}
+	w := &world{T: t, migrations: "testdata/migrations", version: 1, seqs: map[string]uint64{}, database: must.Get(server.NewDatabase(t.Context()))}
 	w.front = httptest.NewServer(&httputil.ReverseProxy{
 		FlushInterval: -1, ErrorLog: log.New(w.Output(), "", 0),
 		ErrorHandler: func(to http.ResponseWriter, _ *http.Request, _ error) { to.WriteHeader(http.StatusBadGateway) },
@@ -93,7 +97,18 @@ func newFront(t *testing.T, server *postgres.Server) *world {
 
 func newWorld(t *testing.T, adjust ...func(*node.Config)) *world {
 	t.Parallel()
-	w := newFront(t, shared)
+	return newWorldAt(t, shared, adjust...)
+}
+
+// ownServer is for a test that changes a server's settings, or depends on which transactions are open there.
+func ownServer(t *testing.T) *postgres.Server {
+	server := must.Get(postgres.Start(append(settings, "fsync=off")...))
+	t.Cleanup(func() { must.Do(t, server.Close()) })
+	return server
+}
+
+func newWorldAt(t *testing.T, server *postgres.Server, adjust ...func(*node.Config)) *world {
+	w := newFront(t, server)
 	w.nodes.Store(&[]string{nodetest.Start(t, 1, func(config *node.Config) {
 		config.Cluster.Shards, config.Migrations = 2, must.Get(migration.Load("testdata/migrations"))
 		for _, f := range adjust {
@@ -214,7 +229,7 @@ func (w *world) selects(want, query string) {
 func (w *world) shows(space, collection, id string, want fields) {
 	w.Helper()
 	w.awaits(string(must.Get(json.Marshal(want))), func() any {
-		record, _, err := w.client.Record(w.Context(), space, collection, id, 1)
+		record, _, err := w.client.Record(w.Context(), space, collection, id, w.version)
 		must.Do(w, err)
 		for name := range record {
 			if _, isWanted := want[name]; !isWanted {
@@ -223,6 +238,20 @@ func (w *world) shows(space, collection, id string, want fields) {
 		}
 		return string(must.Get(json.Marshal(record)))
 	})
+}
+
+// writes makes an edit of one op over HTTP, as a program in the field would.
+func (w *world) writes(space, op, collection, id string, set fields) {
+	w.Helper()
+	w.seqs[space]++
+	edits := []model.Edit{{Seq: w.seqs[space], Ops: []lens.NamedOp{{Op: op, Collection: collection, ID: id, Set: set}}}}
+	if v := must.Get(w.client.Submit(w.Context(), space, model.Edits{Version: w.version, Writer: "field", Edits: edits}))[0]; v.Code != "" {
+		w.Fatal(v.Reason)
+	}
+}
+
+func (w *world) publishes(third string) {
+	must.Get(w.client.Publish(w.Context(), model.File{Name: "3.yaml", Source: third}))
 }
 
 // differences returns the first way in which the jobs and their parts differ between the two sides, or "".

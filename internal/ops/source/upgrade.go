@@ -1,0 +1,114 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/segmentio/encoding/json"
+)
+
+// toFormat2 is what release 0.5 has added to the layout. The key lets the state be updated in a database that is published whole.
+// A shadow with no parent has its space in that column.
+const toFormat2 = `ALTER TABLE @.state ADD is_only boolean PRIMARY KEY DEFAULT true;
+	UPDATE @.shadows SET parent = substring(data FROM '"[$]space":"([^"]+)"') WHERE parent IS NULL;
+	CREATE TABLE @.verdicts (name text PRIMARY KEY, is_held boolean NOT NULL, data bytea NOT NULL, since timestamptz NOT NULL DEFAULT clock_timestamp());
+	CREATE TABLE @.kept ("table" text, id text, space text NOT NULL, PRIMARY KEY ("table", id));
+	INSERT INTO @.kept SELECT p."table", p.id, parent FROM @.problems p JOIN @.shadows s ON s."table" = p."table" AND s.id = p.id
+		WHERE kind = 'restored' AND parent IS NOT NULL AND strpos(data, '"$parent":') = 0`
+
+// upgrade brings a store of format 1 up to date. That did not store the slot's position, so the slot is believed this once.
+// Its signature is of another form, so the tables are then compared with their shadows.
+func (db *store) upgrade(ctx context.Context) error {
+	var position string
+	err := db.conn.QueryRow(ctx, "SELECT coalesce((SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = $1), '0/0')::text", db.slot).Scan(&position)
+	if err != nil {
+		return err
+	} else if db.state.Confirmed, err = pglogrepl.ParseLSN(position); err != nil {
+		return err
+	} else if !db.state.IsCopied { // the next copy would have made a new slot
+		db.state.Confirmed = 0
+	} else if db.state.Confirmed == 0 { // so that the slot is missed
+		db.state.Confirmed = 1
+	}
+	db.state.Format, db.state.System = storeFormat, db.system
+	return db.inTransaction(ctx, func(c *commit) error {
+		c.saveState()
+		if _, err := db.conn.Exec(ctx, db.sql(toFormat2)); err != nil {
+			return err
+		}
+		return c.upgradeFromJournal(ctx)
+	})
+}
+
+// upgradeFromJournal finds two things that format 1 had only there: the verdicts that may change, and the values that deferred parts replace.
+func (c *commit) upgradeFromJournal(ctx context.Context) error {
+	rows := shadows{}
+	waiting, err := c.queryKeys(ctx, `SELECT "table", id FROM @.shadows WHERE strpos(data, '"deferred":[') > 0`)
+	if err != nil {
+		return err
+	} else if err := c.loadShadows(ctx, rows, waiting); err != nil {
+		return err
+	}
+	var held []string
+	if err := c.conn.QueryRow(ctx, c.sql("SELECT ARRAY(SELECT DISTINCT detail FROM @.problems WHERE kind = $1)"), undecided).Scan(&held); err != nil {
+		return err
+	}
+	err = c.eachBatch(ctx, "outcomes IS NOT NULL", func(b *batch) error {
+		for i, e := range b.Edits {
+			isHeld := slices.Contains(held, editName(e.Space, e.Seq))
+			if was := b.outcomes[i]; (was.IsRefused || isHeld) && e.Origin == 0 && !b.isRewound {
+				c.saveVerdict(openVerdict{e, b.number, i, cmp.Or(was.Elsewhere, e.Space)}, isHeld)
+			}
+			for _, row := range e.Rows {
+				if s := rows[row.key()]; s != nil {
+					s.giveBase(b.number, row.Was)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	lines, err := c.details(ctx, restored, waiting)
+	for k, s := range rows {
+		var lost values
+		_ = json.Unmarshal([]byte(lines[k]), &lost) // most have no line
+		s.holdOnlyLaterChanges(lost)
+	}
+	c.saveShadows(rows, waiting)
+	return err
+}
+
+func (s *shadow) giveBase(batch int64, was values) {
+	for i, part := range s.Deferred {
+		if part.Batch == batch {
+			s.Deferred[i].Was = was
+		}
+	}
+}
+
+// holdOnlyLaterChanges converts a shadow that holds the values from before its deferred parts. It should hold those that the row had at
+// the restore, which its line has if devices had changed them, and the last part otherwise.
+func (s *shadow) holdOnlyLaterChanges(lost values) {
+	known, after := s.known(), values{}
+	for i, part := range s.Deferred {
+		if part.Was == nil { // the journal has been trimmed
+			s.Deferred[i].Was = replaced(known, part.Values)
+		}
+		maps.Copy(known, part.Values)
+		maps.Copy(after, part.Values)
+	}
+	for name, v := range after {
+		if kept, isKept := lost[name]; isKept {
+			v = kept
+		}
+		if isField(name) {
+			delete(s.Held, name)
+			s.hold(replaced(values{name: v}, values{name: s.Values[name]}), s.Deferred[len(s.Deferred)-1].Batch+1)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+# The PostgreSQL source compares when in doubt
+
+**The problem.** Write-back read the feed into five flags, and a table of cases turned those into writes. Thirteen stories left a row and its record apart with nothing in `problems`. Most were a case that the table lacked: a delete in a trimmed log, a child that came into sight, a stale collection.
+
+| Option | Why it lost or won |
+|---|---|
+| Add the missing cases | Each earlier fix had done so |
+| Follow the feed of all spaces, which sends whole records and ranges | It does the comparing itself, but it needs an admin's token, and does not say who wrote what |
+| **Let the feed say only where to look** | Chosen. A lead has a space and a parent. What is written follows from the record and the shadow alone |
+
+That is sound because of the barrier: when a record is read, the cluster has every change of the row but those that the shadow holds. Any other difference is the field's.
+If the feed cannot name what changed, the space is marked as in doubt beside its cursor. It is then compared page by page, in up to a quarter of the source's time, records against shadows and shadows against records.
+
+## Where the record is not simply right
+
+- **After a restore** the row may be ahead. Its `restored` line has the values that are kept, and each leaves the line when the record has it again. Until the feed has caught up once, the source does not know which rows those are, so it writes only what an edit names.
+- **At the first copy** a record with no row may be new from the field, or may have lost its row. It is listed as `no_row`.
+
+In both cases, to delete the line says that the record is right. Release 0.4 told operators to delete `restored` lines that remained, and then left the rows alone. So the comparison that follows the upgrade lists such differences again, and does not write them, if the cluster has ever been restored.
+
+A child's row is deleted only if the server says that the record is deleted, erased or outside the version. One that "does not exist" may have been lost, and is listed.
+
+## When has a lost sum returned?
+
+| Option | Why it lost or won |
+|---|---|
+| Keep the identity of every edit that was written back | Exact, but it grows with all field work since the oldest backup |
+| Wait until the record equals the row | New work usually comes with the returning edits, so the two never meet |
+| Never lower the row | Wrong for a stock that is drawn down |
+| **Wait until an edit takes the record to the row's figure or past it, in the direction of the last write-back** | Chosen. It is a guess only if the lost edits went both ways |
+
+## Wrong guesses
+
+- The place of a write was the position of the edit that led to it. The record is read later and may have more, which did no harm while only named fields were written. It is now the position of the read.
+- A lead's space was trusted. After a restore that space may never have heard of the record, and a random day listed five children as deleted that were alive elsewhere. The source now also looks where the row's first ancestor is.
+- Records with no row were first listed in every space at the end of the first copy. If that copy was interrupted, work that had been done since was listed too. Only spaces that existed before the source began are listed now.
+- We feared that a comparison would write a field's default over a null. The cluster refuses that null, so the row is listed already.
