@@ -372,3 +372,5 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Moves that return after a restore](order-of-return-for-moves.md)
 - [The PostgreSQL source checks before it touches, and deletes only on proof](source-checks-the-database.md)
 - [The PostgreSQL source compares when in doubt](source-compares-when-in-doubt.md)
+- [What has been hidden stays hidden](hidden-stays-hidden.md)
+- [How the server knows who has held a record](who-has-held-a-record.md)

@@ -1645,3 +1645,17 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, write-back took a row's sum backwards](source-sum-goes-back-after-a-restore.md)
 - [An upgraded source doubled the edits that were waiting after a restore](source-upgrade-doubles-waiting-edits.md)
 - [Write-back put a stand-in over the database's value](source-writes-a-stand-in.md)
+- [A child went with the parent whose field was first in the alphabet](child-goes-with-the-parent-that-sorts-first.md)
+- [The conflict of a delete named a record and an author outside the scope](delete-conflict-names-an-unreadable-record.md)
+- [The next user of a tablet got the last user's jobs](download-is-resumed-for-another-user.md)
+- [To erase a field that a scope read opened the records that it had kept out](erasing-a-field-opens-a-scope.md)
+- [A hidden field that starts from others was computed on the device](hidden-formula-is-computed-on-the-device.md)
+- [A hidden required field got ordinary saves refused](hidden-required-field-refuses-saves.md)
+- [The removal of a hidden field hid a converted field, and refused edits to it for good](misfit-hides-and-refuses-unrelated-fields.md)
+- [A new field of a hidden object was served, and so was a list that replaced a hidden field](new-parts-of-a-hidden-value-are-served.md)
+- [A token with a part overwrote and deleted jobs that it had never held](part-writes-to-any-record.md)
+- [A removed hidden field was served once the rules were published again, and its replacement after a rollback](removed-hidden-field-is-served.md)
+- [A scope on an entity gave none of the records that refer to it](scope-of-an-entity-gives-nothing.md)
+- [An offline undo on a reassigned job was refused](undo-on-a-reassigned-job-is-refused.md)
+- [`until` with a date was accepted and ignored](until-ignores-a-date.md)
+- [A rule's verdicts gave away a hidden price](verdicts-give-away-a-hidden-value.md)

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
@@ -29,6 +30,9 @@ type Scopes struct {
 	scopes     []*scope
 	hidings    []hiding
 	borrowings map[schema.Slot]borrowing
+	// unclear are the stored tables that go to nobody, since they could go with any of several parents.
+	unclear []schema.Slot
+	formers func() []formerScopes
 }
 
 // A Label is one value that one match gives. The one label of `match: all` has no value.
@@ -56,7 +60,9 @@ type scope struct {
 	shown      term // it has no program, and reads the conditions
 	records    []term
 	tokens     []*expr.Program
-	until      term
+	// tokenHashes are those of their expressions.
+	tokenHashes []uint64
+	until       term
 }
 
 // A term is a [schema.Term], compiled.
@@ -66,35 +72,49 @@ type term struct {
 	reading lens.Reading // of the inputs other than the id
 	// enumsOnly is that of a [table], for each of those.
 	enumsOnly []bool
+	// isErased says that an input depends on erased values. The term then fails, since it would take them for null.
+	isErased bool
 }
+
+const errErased expr.Failure = "it reads a field that has been erased"
 
 // NewScopes compiles the scopes of t's catalog. If it has none, they give nobody anything.
 func NewScopes(t *lens.Translator) (*Scopes, error) {
-	s := &Scopes{t: t, tables: map[schema.Slot]*scopedTable{}}
-	published := t.Catalog().Rules()
-	if !published.HasScopes() {
-		return s, nil
+	s, err := labelling(t, t.Catalog().Rules())
+	if err != nil || !t.Catalog().Rules().HasScopes() {
+		return s, err
 	}
-	b := s.book()
-	for i := range published.Scopes {
-		if err := s.add(b, &published.Scopes[i]); err != nil {
-			return nil, err
-		}
-	}
-	s.addChildren(b.version)
 	s.noteBorrowings()
-	for i := range published.Hide {
-		if err := s.addHiding(b, &published.Hide[i]); err != nil {
-			return nil, err
-		}
+	s.formers = sync.OnceValue(s.compileFormers)
+	if err := s.addHidings(); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
 
+// labelling compiles as much of some rules as gives records their labels.
+func labelling(t *lens.Translator, published *schema.Rules) (*Scopes, error) {
+	s := &Scopes{t: t, tables: map[schema.Slot]*scopedTable{}}
+	if !published.HasScopes() {
+		return s, nil
+	}
+	b := s.bookAt(published.Version)
+	for i := range published.Scopes {
+		if published.Scopes[i].With != 0 {
+			continue
+		} else if err := s.add(b, &published.Scopes[i]); err != nil {
+			return nil, err
+		}
+	}
+	s.addChildren(published)
+	return s, nil
+}
+
 // book returns one with no rules, for what it knows of the rules' version.
-func (s *Scopes) book() *Book {
-	catalog := s.t.Catalog()
-	return &Book{t: s.t, catalog: catalog, version: catalog.Version(catalog.Rules().Version)}
+func (s *Scopes) book() *Book { return s.bookAt(s.t.Catalog().Rules().Version) }
+
+func (s *Scopes) bookAt(version uint32) *Book {
+	return &Book{t: s.t, catalog: s.t.Catalog(), version: s.t.Catalog().Version(version)}
 }
 
 func (s *Scopes) add(b *Book, from *schema.Scope) (err error) {
@@ -114,6 +134,7 @@ func (s *Scopes) add(b *Book, from *schema.Scope) (err error) {
 		if err != nil {
 			return err
 		}
+		sc.tokenHashes = append(sc.tokenHashes, hashOf(m.Token))
 		sc.records, sc.tokens, read = append(sc.records, record), append(sc.tokens, token), append(read, fieldsAmong(m.Record.Inputs)...)
 	}
 	if from.Until != nil {
@@ -142,32 +163,30 @@ func (b *Book) newTerm(inputs []schema.Slot) term {
 		t.enumsOnly = append(t.enumsOnly, b.onlyEnumsTouch(b.catalog.Related(slot)))
 	}
 	if len(fields) > 0 {
-		t.reading = b.t.Reading(fields)
+		t.reading, t.isErased = b.t.Reading(fields), slices.ContainsFunc(fields, b.catalog.Erasures())
 	}
 	return t
 }
 
-// addChildren adds each table whose parents have labels. The rules' version says what the parent of a table is, so that no migration
-// gives away records which were there before. Only a table that it lacks goes by the other versions.
-func (s *Scopes) addChildren(version *schema.Version) {
-	for count := 0; count < len(s.tables); {
-		count = len(s.tables)
-		for _, v := range s.t.Catalog().Versions() {
-			for _, table := range v.Tables {
-				links := s.t.BoundAbove(table.Slot)
-				if known := version.TableBySlot(table.Slot); known != nil {
-					links = known.Parents()
-				}
-				first := slices.IndexFunc(links, func(l schema.Link) bool { return l.Table != table.Slot })
-				if first < 0 || s.tables[table.Slot] != nil || s.tables[links[first].Table] == nil {
-					continue
-				}
-				link, above := links[first], s.tables[links[first].Table]
-				s.tables[table.Slot] = &scopedTable{parent: link, labelling: []schema.Slot{link.Slot}, placing: []schema.Slot{link.Slot}}
-				above.children, s.order = append(above.children, schema.Link{Table: table.Slot, Slot: link.Slot}), append(s.order, table.Slot)
-			}
+// addChildren adds each table whose parents have labels.
+func (s *Scopes) addChildren(published *schema.Rules) {
+	inheritances, unclear := s.t.Catalog().Inheritances(published)
+	s.unclear = unclear
+	for _, in := range inheritances {
+		link, above := in.Parent, s.tables[in.Parent.Table]
+		s.tables[in.Table] = &scopedTable{parent: link, labelling: []schema.Slot{link.Slot}, placing: []schema.Slot{link.Slot}}
+		above.children, s.order = append(above.children, schema.Link{Table: in.Table, Slot: link.Slot}), append(s.order, in.Table)
+	}
+}
+
+// Edition is the revision of the catalog's last entry that can have changed who reads a record which existed by then.
+func (s *Scopes) Edition() uint64 {
+	for _, e := range slices.Backward(s.t.Catalog().Entries()) {
+		if e.Kind != schema.Publish {
+			return e.Revision
 		}
 	}
+	return 0
 }
 
 // PlacesLike reports whether every record that could exist under an earlier revision of the catalog has the same labels under both,
@@ -185,7 +204,7 @@ func (s *Scopes) PlacesLike(earlier *Scopes) bool {
 }
 
 func (sc *scope) isLike(other *scope) bool {
-	readsAlike := func(a, b term) bool { return slices.Equal(a.enumsOnly, b.enumsOnly) }
+	readsAlike := func(a, b term) bool { return slices.Equal(a.enumsOnly, b.enumsOnly) && a.isErased == b.isErased }
 	return reflect.DeepEqual(sc.Scope, other.Scope) && slices.Equal(sc.conditions, other.conditions) &&
 		slices.EqualFunc(sc.records, other.records, readsAlike) && readsAlike(sc.until, other.until) && readsAlike(sc.shown, other.shown)
 }
@@ -202,6 +221,12 @@ func (s *Scopes) Parent(table schema.Slot) (_ schema.Link, ok bool) {
 		return tb.parent, tb.scopes == nil
 	}
 	return schema.Link{}, false
+}
+
+// goesWith reports whether the records of one stored table take their labels from those of another, at any distance.
+func (s *Scopes) goesWith(table, above schema.Slot) bool {
+	link, ok := s.Parent(table)
+	return ok && (link.Table == above || s.goesWith(link.Table, above))
 }
 
 // HasChildren reports whether any records take their labels from those of a stored table.
@@ -238,7 +263,11 @@ func (sc *scope) end(id string, record *lens.Record) int64 {
 	if text == "" {
 		return 0
 	}
-	at, err := time.Parse(time.RFC3339Nano, text)
+	layout := time.RFC3339Nano
+	if len(text) == len(time.DateOnly) { // a date is its midnight in UTC
+		layout = time.DateOnly
+	}
+	at, err := time.Parse(layout, text)
 	if err != nil {
 		return 0
 	}
@@ -252,7 +281,7 @@ func (sc *scope) shows(id string, record *lens.Record) bool {
 			return false
 		}
 	}
-	return true
+	return !sc.shown.isErased
 }
 
 func (sc *scope) appendLabels(labels []Label, id string, record *lens.Record) []Label {
@@ -311,6 +340,9 @@ func (t *term) args(id string, record *lens.Record) []any {
 }
 
 func (t *term) of(id string, record *lens.Record) (any, error) {
+	if t.isErased {
+		return nil, errErased
+	}
 	return evaluate(t.program, t.args(id, record)...)
 }
 

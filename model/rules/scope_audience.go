@@ -3,47 +3,9 @@ package rules
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
-
-// A hiding is a [schema.Hiding], compiled.
-type hiding struct {
-	*schema.Hiding
-	unless *expr.Program
-	slots  []schema.Slot
-	misfit string
-}
-
-// addHiding hides the named slots, and all from which their values could be told.
-//
-// Suppose that a migration removes `price` and adds `cost`. Nothing connects the two, and the new field may be the same secret.
-// So a hiding that no longer fits also takes in every newer field of its table.
-func (s *Scopes) addHiding(b *Book, from *schema.Hiding) (err error) {
-	collection := b.version.TableBySlot(from.Table)
-	h := hiding{Hiding: from, slots: slices.Clone(from.Fields), misfit: b.lacks(append([]schema.Slot{collection.Slot}, from.Fields...))}
-	if from.Unless != nil {
-		if h.unless, err = expr.Compile(from.Unless); err != nil {
-			return err
-		}
-	}
-	tables := []schema.Slot{collection.Slot}
-	if successor := b.head().Table(collection.Name); successor != nil {
-		tables = append(tables, successor.Slot)
-	}
-	for _, v := range b.catalog.Versions() {
-		for i := 0; h.misfit != "" && v.Number > b.version.Number && i < len(v.Slots); i++ {
-			slot := schema.MakeSlot(v.Number, i)
-			if slices.Contains(tables, v.Slots[i].Table) && slot != v.Slots[i].Table && !s.t.IsStructure(slot) {
-				h.slots = append(h.slots, slot)
-			}
-		}
-	}
-	h.slots = b.catalog.Revealing(h.slots...)
-	s.hidings = append(s.hidings, h)
-	return nil
-}
 
 // An Audience is what one token may read of a space of which it holds a part.
 type Audience struct {
@@ -53,6 +15,8 @@ type Audience struct {
 
 	scopes       *Scopes
 	hiddenTables []schema.Slot
+	// secret are those of Hidden that would be so even if the rules fitted the schema.
+	secret []schema.Slot
 }
 
 // Audience returns that of a token with these claims.
@@ -69,7 +33,7 @@ func (s *Scopes) Audience(claims map[string]any) *Audience {
 	}
 	for i := range s.hidings {
 		if s.hidings[i].binds(claims) {
-			a.Hidden = append(a.Hidden, s.hidings[i].slots...)
+			a.Hidden, a.secret = append(a.Hidden, s.hidings[i].slots...), append(a.secret, s.hidings[i].secret...)
 		}
 	}
 	slices.Sort(a.Hidden)
@@ -80,14 +44,6 @@ func (s *Scopes) Audience(claims map[string]any) *Audience {
 		}
 	}
 	return a
-}
-
-func (h *hiding) binds(claims map[string]any) bool {
-	if h.unless == nil {
-		return true
-	}
-	result, _ := evaluate(h.unless, claims)
-	return result != true
 }
 
 func (a *Audience) hides(slot schema.Slot) bool {
@@ -112,12 +68,20 @@ func (a *Audience) Alters(table schema.Slot) bool {
 
 // Show makes a record that the token may read into what it may be sent. It is the only way by which a record's values reach such a
 // token. It removes hidden cells, erased fields, and every conflict but those of one device that have no hidden value.
-// It changes the record's lists of cells and of conflicts in place.
-func (a *Audience) Show(record *lens.Record, author string) {
+// Of a delete's conflict it removes the work below, unless the token may read that or has had it with the record.
+// It changes the record's lists of cells and of conflicts in place. read returns a record of the space, or nil.
+func (a *Audience) Show(table schema.Slot, record *lens.Record, author string, read func(lens.Key) *lens.Record) {
 	record.Cells = slices.DeleteFunc(record.Cells, a.hidesCell)
 	record.Conflicts = slices.DeleteFunc(record.Conflicts, func(c lens.Conflict) bool {
 		return author == "" || !c.Concerns(author) || a.HidesConflict(&c)
 	})
+	for i := range record.Conflicts {
+		c := &record.Conflicts[i]
+		isOthersBelow := c.Below.ID != "" && c.Lost.Author != author
+		if isOthersBelow && !a.scopes.goesWith(c.Below.Table, table) && !a.MayLookUp(c.Below, read) {
+			c.Below, c.Lost.Subject, c.Lost.Author, c.Lost.Sets = lens.Key{}, "", "", nil
+		}
+	}
 	catalog := a.scopes.t.Catalog()
 	for _, slot := range catalog.Erased() {
 		record.EraseSlot(slot)

@@ -136,9 +136,17 @@ func (s *Scopes) Misfits() (all []string) {
 		if lack := b.lacks(named); lack != "" {
 			all = append(all, fmt.Sprintf("the scope of %s does not fit, since %s; it goes on reading what older versions have written", sc.collection.Name, lack))
 		}
+		if sc.shown.isErased || slices.ContainsFunc(sc.records, func(t term) bool { return t.isErased }) {
+			all = append(all, fmt.Sprintf("the scope of %s depends on erased values; what reads them matches nobody", sc.collection.Name))
+		}
+	}
+	for _, table := range s.unclear {
+		if s.head().TableBySlot(table) != nil {
+			all = append(all, s.nameOf(table)+" could go with several parents, and no scope names one by `with`; a token with a part gets none of them")
+		}
 	}
 	for _, h := range s.hidings {
-		name := b.version.TableBySlot(h.Table).Name
+		name := s.nameOf(h.table)
 		if h.misfit != "" {
 			all = append(all, fmt.Sprintf("the hidden fields of %s do not fit, since %s; all its newer fields are hidden too", name, h.misfit))
 		}
@@ -155,11 +163,7 @@ func (s *Scopes) Notes() (all []string) {
 		return nil
 	}
 	for _, h := range s.hidings {
-		if others := slices.DeleteFunc(slices.Clone(h.slots), func(slot schema.Slot) bool { return slices.Contains(h.Fields, slot) }); len(others) > 0 {
-			for _, name := range s.namesIn(others, 0) {
-				all = append(all, fmt.Sprintf("%s is hidden too, since it could reveal a hidden field of %s", name, s.nameOf(s.t.Catalog().Slot(h.Fields[0]).Table)))
-			}
-		}
+		all = append(all, s.notesOnHiding(&h)...)
 	}
 	for i := range s.head().Tables {
 		all = append(all, s.notesOn(&s.head().Tables[i])...)
@@ -167,9 +171,29 @@ func (s *Scopes) Notes() (all []string) {
 	return all
 }
 
+func (s *Scopes) notesOnHiding(h *hiding) (notes []string) {
+	catalog := s.t.Catalog()
+	for i := 0; h.isFormer && i < len(h.fields); i++ {
+		def := catalog.Slot(h.fields[i])
+		notes = append(notes, fmt.Sprintf("%s stays hidden as earlier rules had it, since version %d cannot name it", def.Name, catalog.Rules().Version))
+	}
+	others := slices.DeleteFunc(slices.Clone(h.slots), func(slot schema.Slot) bool { return slices.Contains(h.fields, slot) })
+	for _, name := range s.namesIn(others, 0) {
+		notes = append(notes, fmt.Sprintf("%s is hidden too, since it could reveal a hidden field of %s", name, s.nameOf(h.table)))
+	}
+	for _, r := range catalog.Rules().List {
+		if probed := catalog.Probed(&r, h.slots); probed != nil {
+			notes = append(notes, fmt.Sprintf("rule %s compares the hidden %s with what a user writes, so an edit whose verdict would tell her of it is held", r.Name, s.book().nameOf(probed.Slot)))
+		}
+	}
+	return notes
+}
+
 func (s *Scopes) notesOn(table *schema.Table) (notes []string) {
 	tb, catalog := s.tables[table.Slot], s.t.Catalog()
-	if tb == nil {
+	if slices.Contains(s.unclear, table.Slot) { // that is a misfit
+		return nil
+	} else if tb == nil {
 		return []string{"no scope gives " + table.Name + ", so a token with a part gets none of them"}
 	} else if tb.scopes == nil && s.book().version.TableBySlot(table.Slot) == nil {
 		notes = append(notes, fmt.Sprintf("%s go to whoever may read the %s that they belong to", table.Name, s.nameOf(tb.parent.Table)))

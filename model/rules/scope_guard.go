@@ -11,15 +11,16 @@ import (
 // The guards are refusals in the name of these two rules.
 const ScopeGuard, HideGuard = "scope", "hide"
 
-// A Guard judges the edits of one token that holds only a part of a space. Such a token may write to any record, since its user may have
-// worked offline on one that has since left her. Three things would give her more than she has, and no rule can allow them:
+// A Guard judges the edits of one token that holds only a part of a space. Its user may have worked offline on a record that has
+// since left her. Four things would give her more than she has had, and no rule can allow them:
 //
 //  1. To change who reads a record or an item, unless she could read it, or only undoes her own change: see scope_undo.go (P21).
 //  2. To write a hidden field, except in a new record.
 //  3. To have the leader copy values into her record through a formula: see scope_borrow.go.
+//  4. To change a record that she has never held: see scope_tenure.go.
 //
 // A verdict must not confirm a guess either. So the guards go by what an op asks for and by what the resolver has read, as well as by the
-// result. Each op is judged against the space as it was before the edit. An edit that writes none of those slots reads no record.
+// result. Each op is judged against the space as it was before the edit.
 type Guard struct {
 	*Audience
 	Subject string
@@ -27,11 +28,14 @@ type Guard struct {
 	Record   func(lens.Key) *lens.Record
 	Children func(table, link schema.Slot, parent string) []string
 	History  History
+	Tenures  Tenures
 	// Conflicts returns the open ones of a record.
 	Conflicts func(lens.Key) []lens.Conflict
 
 	guarded
 	cells []lens.Cell
+	// probing is the result of [Guard.Probing], once that has been asked.
+	probing *Probing
 }
 
 // guarded is what a guard knows of the edit that is being decided.
@@ -43,6 +47,8 @@ type guarded struct {
 	borrower lens.Key
 	// mayRelabels has the answers of [Guard.mayRelabel] that needed histories.
 	mayRelabels map[lens.Key]bool
+	// held has records of which [Guard.mayChange] has been true.
+	held map[lens.Key]bool
 }
 
 // Begin comes before each edit is resolved. The guard is then the witness of that.
@@ -91,11 +97,13 @@ func (g *Guard) judgeStep(step *lens.Step) Verdict {
 	g.cells = step.AppendCells(g.cells[:0])
 	switch {
 	case g.writesHidden(step) && g.Record(step.Key).Exists():
-		return g.refusal(HideGuard, step.Key, "it writes a field that is hidden from this user")
-	case g.relabels(step) && !g.mayRelabel(step.Key):
+		return g.judgeHidden(step)
+	case g.relabels(step) && !g.mayRelabel(step.Key) && !g.keepsParent(step):
 		return g.refusal(ScopeGuard, step.Key, "it changes who reads a record that this user cannot read")
 	case step.Op != nil && step.Op.Create && g.adoptsOthers(step.Key):
 		return g.refusal(ScopeGuard, step.Key, "other users' records belong to that id")
+	case g.trespasses(step):
+		return g.refusal(ScopeGuard, step.Key, "it changes or adds to a record that this user is not known to have held")
 	}
 	return Verdict{}
 }
@@ -159,6 +167,16 @@ func (g *Guard) touches(step *lens.Step, isAmong func(schema.Slot) bool) bool {
 }
 
 func (g *Guard) writesHidden(step *lens.Step) bool { return g.touches(step, g.hides) }
+
+// judgeHidden holds a step that writes only what is hidden because the rules do not fit the schema, and refuses any other.
+func (g *Guard) judgeHidden(step *lens.Step) Verdict {
+	if g.touches(step, func(slot schema.Slot) bool { return slices.Contains(g.secret, slot) }) {
+		return g.refusal(HideGuard, step.Key, "it writes a field that is hidden from this user")
+	}
+	reason := fmt.Sprintf("rule %s cannot judge the update of %s %.60q: it writes a field that is hidden until the rules are published again",
+		HideGuard, g.scopes.book().nameOf(step.Key.Table), step.Key.ID)
+	return Verdict{Code: lens.RuleUndecided, Rule: HideGuard, Reason: reason}
+}
 
 // relabels goes by slots, and not by values. Otherwise a write that changed nothing would make its writer the author of the last change.
 func (g *Guard) relabels(step *lens.Step) bool {

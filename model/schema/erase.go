@@ -226,11 +226,10 @@ func (c *Catalog) erase(slots []Slot) error {
 	return nil
 }
 
-// checkErased fails if a supported version, or a rule, depends on an erased slot. So it both refuses an erasure that
-// comes too early, and keeps a later migration from bringing the field back.
-func (c *Catalog) checkErased() error {
+// Erasures returns a function that reports whether a slot's value depends on any that have been erased.
+func (c *Catalog) Erasures() (dependsOnErased func(Slot) bool) {
 	if len(c.erased) == 0 {
-		return nil
+		return func(Slot) bool { return false }
 	}
 	gone := slices.DeleteFunc(slices.Clone(c.erased), func(s Slot) bool { return c.Slot(s).Table == s })
 	needs := map[Slot][]Slot{} // the slots from which each can get its value
@@ -250,7 +249,7 @@ func (c *Catalog) checkErased() error {
 			}
 		}
 	}
-	dependsOnErased := func(slot Slot) bool {
+	return func(slot Slot) bool {
 		found := []Slot{slot}
 		for i := 0; i < len(found); i++ {
 			for _, other := range needs[found[i]] {
@@ -261,6 +260,15 @@ func (c *Catalog) checkErased() error {
 		}
 		return c.hasErasedInside(slot) || slices.ContainsFunc(found, func(s Slot) bool { return slices.Contains(gone, s) })
 	}
+}
+
+// checkErased fails if a supported version, or a rule, depends on an erased slot. So it both refuses an erasure that
+// comes too early, and keeps a later migration from bringing the field back.
+func (c *Catalog) checkErased() error {
+	if len(c.erased) == 0 {
+		return nil
+	}
+	dependsOnErased := c.Erasures()
 	var problems []error
 	for _, v := range c.Versions() {
 		if c.Retired(v.Number) {
@@ -283,6 +291,29 @@ func (c *Catalog) checkErased() error {
 	for i := 0; c.rules != nil && i < len(c.rules.List); i++ {
 		rule := &c.rules.List[i]
 		if slices.ContainsFunc(rule.Fields, dependsOnErased) || slices.ContainsFunc(rule.Inputs, func(in RuleInput) bool { return dependsOnErased(in.Slot) }) {
+			problems = append(problems, fmt.Errorf("the rule %s depends on the erased values", rule.Name))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// CheckReadersErased fails if a scope, or the cut-off of former holders, depends on an erased slot. It is for new entries, and no part
+// of [Catalog.Apply], since release 0.4 has stored such catalogs.
+func (c *Catalog) CheckReadersErased() error {
+	if c.rules == nil {
+		return nil
+	}
+	dependsOnErased, v := c.Erasures(), c.Version(c.rules.Version)
+	var problems []error
+	for _, s := range c.rules.Scopes {
+		table := v.TableBySlot(s.Table)
+		isRead := slices.ContainsFunc(s.Terms(), func(t *Term) bool { return slices.ContainsFunc(t.Inputs, dependsOnErased) })
+		if isRead || s.With == 0 && slices.ContainsFunc(c.Conditions(v, table), func(on Condition) bool { return dependsOnErased(on.Slot) }) {
+			problems = append(problems, fmt.Errorf("the scope of %s depends on the erased values", table.Name))
+		}
+	}
+	for _, rule := range c.rules.List {
+		if slices.ContainsFunc(rule.FormerHolders.Slots(), dependsOnErased) {
 			problems = append(problems, fmt.Errorf("the rule %s depends on the erased values", rule.Name))
 		}
 	}

@@ -21,6 +21,9 @@ type Scope struct {
 	Until *Term `json:"until,omitempty"`
 	// LookUp lets every such token read any one record of the collection online.
 	LookUp bool `json:"lookUp,omitempty"`
+	// With, unless it is 0, is the cascading reference whose record the collection goes with. The scope then has nothing else,
+	// so a release that does not know this gives the collection to nobody.
+	With Slot `json:"with,omitempty"`
 }
 
 // A Match holds if its two sides give a value in common. The only input of Token is the token's claims.
@@ -81,6 +84,8 @@ func checkScope(v *Version, s *Scope) error {
 		return errors.New("its collection is malformed")
 	} else if len(s.Matches) > MaxMatches || s.All && len(s.Matches) > 0 {
 		return errors.New("it has too many matches")
+	} else if _, isParent := table.ParentBy(s.With); s.With != 0 && !isParent {
+		return errors.New("its parent is malformed")
 	}
 	for _, term := range s.Terms() {
 		if slices.ContainsFunc(term.Inputs, func(slot Slot) bool { return slot != 0 && table.PathOf(slot) == "" }) {

@@ -19,6 +19,8 @@ import (
 func (s *Server) mayPublishScopes(entry *schema.Entry) error {
 	if !entry.Rules.HasScopes() {
 		return nil
+	} else if slices.ContainsFunc(entry.Rules.Scopes, func(scope schema.Scope) bool { return scope.With != 0 }) {
+		return s.Cluster.Require(cluster.Gate{Name: "scopes that name a parent", Protocol: 22})
 	}
 	return s.Cluster.Require(cluster.Scopes)
 }

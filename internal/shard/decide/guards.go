@@ -29,6 +29,17 @@ func (w *work) isGuarded() bool {
 	return w.guarding.isBound
 }
 
+// dropHiddenZeros comes before an edit takes its position: see [rules.Guard.DropZeros].
+func (w *work) dropHiddenZeros(e *edit) {
+	isChanged := false
+	for i := 0; w.isGuarded() && w.guarding.guard != nil && i < len(w.edit.Ops); i++ {
+		isChanged = w.guarding.guard.DropZeros(&w.edit.Ops[i]) || isChanged
+	}
+	if isChanged {
+		w.rewrite(e)
+	}
+}
+
 // beginGuarding comes before an edit is resolved.
 func (w *work) beginGuarding() {
 	if w.isGuarded() && w.guarding.guard != nil {
@@ -111,7 +122,7 @@ func (w *work) newGuarding() guarding {
 	if g.isBound = auth.IsGuarded(claims, w.sentTo(), w.tx.Name()); g.isBound && w.book.Scopes != nil {
 		m := w.openMarks()
 		g.guard = &rules.Guard{
-			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: m.Cells, Children: m.ChildIDs, History: history{w},
+			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: m.Cells, Children: m.ChildIDs, History: history{w}, Tenures: tenures{w},
 			Conflicts: func(key lens.Key) []lens.Conflict { return m.Record(key.Table, key.ID).Public().Clone().Conflicts },
 		}
 	}

@@ -70,6 +70,7 @@ func (s *Server) sendPart(v *space.View, p *Pull, plan *scope.Plan, forked bool)
 	if answer.IsStranger = p.MayWrite && !decide.HadMet(v, p.Subject, v.Head()+1); forked {
 		return answer.appendTo(nil)
 	}
+	answer.DueLeases = string(decide.DueLeases(v, p.Subject, plan.LeaseKeys(), time.Now()))
 	sent := s.pinnedPart(v, p, plan)
 	answer.Cursor, answer.Resume, answer.Mark, answer.Interests = sent.Cursor, sent.Resume, sent.Mark, interestsOf(sent.Interests)
 	endsDownload := sent.IsDownload && sent.Resume == ""

@@ -82,6 +82,6 @@ func (s *scene) shownOf(key lens.Key, record *lens.Record) *lens.Record {
 	if !s.audience.MayLookUp(key, read) {
 		return nil
 	}
-	s.audience.Show(record, "")
+	s.audience.Show(key.Table, record, "", read)
 	return record
 }

@@ -19,10 +19,24 @@ func (c *Client) Meet(ctx context.Context, name, subject string, head uint64) (i
 	if c.Revision() == 0 { // a restore may yet bring the space, and records that left it long ago
 		return false
 	}
-	done := c.meeting.DoChan(fmt.Sprintf("%q %q", name, subject), func() (any, error) {
+	return c.noteReader(ctx, fmt.Sprintf("%q %q", name, subject), func(ctx context.Context) (bool, error) {
+		return Call(ctx, c, name, decide.MeetMethod, decide.Meeting{Space: name, Subject: subject, Head: head})
+	})
+}
+
+// renewLeases has a space note the labels under which a subject downloads it. If that fails, the subject's next download mends it.
+func (c *Client) renewLeases(ctx context.Context, r decide.Renewal) {
+	c.noteReader(ctx, fmt.Sprintf("%q %q %x", r.Space, r.Subject, r.Keys), func(ctx context.Context) (bool, error) {
+		return Call(ctx, c, r.Space, decide.LeaseMethod, r)
+	})
+}
+
+// noteReader makes a call once for all who ask under its key meanwhile, and waits a short time for it.
+func (c *Client) noteReader(ctx context.Context, key string, call func(context.Context) (bool, error)) (isNoted bool) {
+	done := c.meeting.DoChan(key, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), meetingTimeout)
 		defer cancel()
-		return Call(ctx, c, name, decide.MeetMethod, decide.Meeting{Space: name, Subject: subject, Head: head})
+		return call(ctx)
 	})
 	select {
 	case result := <-done:

@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// In these tests Bo holds a part of the depot, and sends ops that no client would make. journal/scopes-second-reading.md has the story.
+// In these tests Bo holds a part of the depot, has once held it all, and sends ops that no client would make. journal/scopes-second-reading.md has the story.
 
 const newest = 5
 
@@ -28,6 +28,7 @@ type intruder struct {
 
 func newIntruder(t *testing.T) (*rig, intruder) {
 	r, _, bo := twoJobs(t)
+	bo.hasHadAll()
 	r.migrate(`{version: 3, steps: [{add: jobs.kit, type: array, of: {name: string, serial: string}}, {add: jobs.budget, type: int},
 	  {add: jobs.log, type: string, merge: text}, {add: readings.about, type: ref, to: jobs}]}`)
 	r.migrate(`{version: 4, steps: [{add: readings.far, type: int, from: about.budget}, {add: readings.near, type: int, from: job_id.budget}]}`)

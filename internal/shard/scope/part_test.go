@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -114,6 +115,7 @@ func TestTheGuards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, _, bo := twoJobs(t)
 			r.dispatch(`create jobs free {"title": "Unassigned"}`)
+			bo.hasHadAll()
 			for _, edit := range c.before {
 				bo.sync()
 				expect(t, edit, bo.edit(1, edit), "")
@@ -174,6 +176,7 @@ func TestASlicedPullGetsTheSameBytesUntilSomethingIsErased(t *testing.T) {
 func TestNewsNamesOnlyTheLabelsAndAuthorsConcerned(t *testing.T) {
 	r, ana, bo := twoJobs(t)
 	cleo, after := r.device("cleo", nil), r.head()
+	cleo.hasHadAll()
 	expect(t, "her edit", cleo.edit(1, `update readings r-bo {"text": "Wet"}`), "")
 	news := must.Get(query.DecodeNews(must.Get(r.Leading().Machine.Query(query.NewsQuery(depot, after)))))
 	concerns := func(d *device) (is bool) {
@@ -248,6 +251,7 @@ func TestAnIndexOutlastsAMigrationButNotAnAmendment(t *testing.T) {
 
 func TestTheLeaderCopiesNoValueOfAnotherRecordThroughAFormula(t *testing.T) {
 	r, _, bo := twoJobs(t)
+	bo.hasHadAll()
 	r.migrate(`{version: 3, steps: [{add: jobs.kit, type: array, of: {name: string}}, {add: jobs.budget, type: int}, {add: readings.about, type: ref, to: jobs}]}`)
 	r.migrate(`{version: 4, steps: [{add: readings.kit, type: array, of: {name: string}, from: about.kit},
 	  {add: readings.far, type: int, from: about.budget}, {add: readings.near, type: int, from: job_id.budget}]}`)
@@ -298,4 +302,23 @@ func TestNobodyAdoptsTheChildrenOfAMissingRecordByCreatingIt(t *testing.T) {
 	r.dispatch(`create jobs j-ana {"assignee": "bo"}`)
 	bo.sync()
 	expect(t, "his remarks, once the office has given him the job", bo.ids("remarks"), "m-ana m-bo")
+}
+
+func TestADownloadIsNotResumedForAnotherUser(t *testing.T) {
+	r := newRig(t, machine.Config{})
+	r.pool().Tuning = scope.Stress
+	r.dispatch(`create invoices i {"text": "Nobody holds this"}`)
+	tablet := r.device("ana", nil)
+	tablet.sync()
+	var his []string
+	for i := range 40 {
+		r.dispatch(fmt.Sprintf(`create jobs %02d-ana {"assignee": "ana", "notes": %q}`, i, strings.Repeat("x", 500)), fmt.Sprintf(`create jobs %02d-bo {"assignee": "bo"}`, i))
+		his = append(his, fmt.Sprintf("%02d-bo", i))
+	}
+	tablet.take(tablet.pull().Frames, 2)
+	expect(t, "her download is unfinished", tablet.Download.Resume != "", true)
+	tablet.subject = "bo"
+	tablet.signIn(nil)
+	tablet.sync()
+	expect(t, "his jobs", tablet.ids("jobs"), strings.Join(his, " "))
 }

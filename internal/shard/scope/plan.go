@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -31,8 +33,9 @@ type Request struct {
 //     answers leaves every record right at some position from its start on, so another round follows from there.
 //  4. It is sent its notices.
 type download struct {
-	cursor     uint64 // the device's, without which the rest means nothing
-	from, mark uint64
+	// cursor is the device's, and audience the result of [planner.audienceDigest]. Under any others the rest means nothing.
+	cursor, audience uint64
+	from, mark       uint64
 	// round and roundMark are from and mark for the next round. They are 0 until this one has taken an answer.
 	round, roundMark uint64
 	told             uint64   // the position through which it has been told of erasures
@@ -43,7 +46,7 @@ type download struct {
 const tokenPrefix = "\x80\x00scope"
 
 func (d *download) numbers() []*uint64 {
-	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told}
+	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told, &d.audience}
 }
 
 func (d *download) token(opening uint64) string {
@@ -146,8 +149,9 @@ func (x *Index) Plan(q *Request) *Plan {
 }
 
 func (p *planner) begin() {
+	audience := p.audienceDigest()
 	switch {
-	case p.Resume != "" && p.parse(p.Request) && p.isKnown(p.from, p.mark) && p.told <= p.position:
+	case p.Resume != "" && p.parse(p.Request) && p.audience == audience && p.isKnown(p.from, p.mark) && p.told <= p.position:
 		p.form = asResumed
 	case p.isKnown(p.Cursor, p.Mark):
 		if p.download = (download{cursor: p.Cursor, from: p.Cursor, mark: p.Mark, told: p.Cursor, paged: wire.LastKey}); p.Resume != "" {
@@ -156,6 +160,20 @@ func (p *planner) begin() {
 	default:
 		p.form, p.download = asNewCopy, download{cursor: p.Cursor, from: p.position, mark: p.markThere}
 	}
+	p.audience = audience
+}
+
+// audienceDigest tells apart those who may be sent different things. A mark does not: it covers the records at one position, and an
+// unfinished download has later ones too.
+func (p *planner) audienceDigest() uint64 {
+	sum := xxh3.HashStringSeed(p.Subject, p.x.scopes.Edition())
+	for _, l := range p.Labels {
+		sum += xxh3.HashStringSeed(l.Value, uint64(l.Collection)<<32|uint64(l.Match))
+	}
+	for _, slot := range p.Hidden {
+		sum += hashOf(lens.Key{Table: slot})
+	}
+	return sum % value.MaxSafeInt
 }
 
 // isKnown reports whether the index has the history of the audience since a position, and that began with the records of a mark.

@@ -42,8 +42,12 @@ func TestPartsAgreeWithAFilterOfTheWhole(t *testing.T) {
 			if h.whole = h.wholeDevice(); h.IntN(3) > 0 {
 				h.pool().Tuning = scope.Stress
 			}
-			for _, name := range people {
+			h.dispatch(`create invoices i9 {"text": ""}`)
+			for i, name := range people {
 				d := h.device(name, nil)
+				if i > 0 { // the first has most of her edits refused
+					d.hasHadAll()
+				}
 				d.isSliced, d.isLone, h.devices = h.IntN(3) == 0, seed%5 == 0, append(h.devices, d)
 				h.signIn(d)
 			}

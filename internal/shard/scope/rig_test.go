@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -54,6 +56,8 @@ type rig struct {
 	t     testing.TB
 	trans *lens.Translator
 	seqs  map[string]uint64
+	// days is how far the leader's clock is ahead.
+	days atomic.Int64
 }
 
 func newRig(t testing.TB, store machine.Config) *rig {
@@ -64,7 +68,7 @@ func newRig(t testing.TB, store machine.Config) *rig {
 	_, catalog, err := migration.Plan(schema.NewCatalog(), files)
 	must.Get(0, err)
 	r := &rig{Shard: shardtest.New(t, catalog, shardtest.Config{Store: store}), t: t, trans: must.Get(lens.New(catalog)), seqs: map[string]uint64{}}
-	decide.New(decide.Config{Leader: r.Leader})
+	decide.New(decide.Config{Leader: r.Leader, Now: func() time.Time { return time.Now().AddDate(0, 0, int(r.days.Load())) }})
 	r.publish(allRules)
 	return r
 }
@@ -74,6 +78,7 @@ func (r *rig) pool() *scope.Pool { return r.Leading().Store.Scopes() }
 func (r *rig) publish(rules string) {
 	entry, changed, err := migration.Rules(r.trans.Catalog(), "rules.yaml", []byte(rules))
 	if must.Get(0, err); changed {
+		entry.Time = time.Now().AddDate(0, 0, int(r.days.Load())).Add(time.Millisecond).UnixMilli()
 		r.trans = must.Get(lens.New(must.Get(r.trans.Catalog().Apply(entry))))
 		r.Publish(r.trans.Catalog())
 	}
@@ -178,7 +183,7 @@ func (d *device) edit(version uint32, texts ...string) string {
 func (d *device) pull() query.Pulled {
 	pull := query.Pull{
 		Space: depot, Subject: d.subject, Author: d.Author, Cursor: d.Cursor, Resume: d.Download.Resume,
-		Snapshot: !d.hasFollowed, Sliced: d.isSliced, Lone: d.isLone, Time: d.Time,
+		Snapshot: !d.hasFollowed, Sliced: d.isSliced, Lone: d.isLone, Time: d.Time, MayWrite: d.subject != "",
 	}
 	if d.claims != "" {
 		pull.Part = &query.Part{Claims: d.claims, Mark: d.Time}
@@ -188,9 +193,28 @@ func (d *device) pull() query.Pulled {
 			if d.hasFollowed = true; err != nil || page.Forked {
 				d.rig.t.Fatalf("forked: %v, error: %v", page.Forked, err)
 			}
+			d.introduce(&page)
 			return page
 		}
 	}
+}
+
+// introduce has the space note a reader, as a gateway does.
+func (d *device) introduce(page *query.Pulled) {
+	ctx, leader := context.Background(), d.rig.Leader
+	if page.IsStranger {
+		must.Get(decide.MeetMethod.Call(ctx, leader, shardtest.ID, decide.Meeting{Space: depot, Subject: d.subject, Head: page.Head}))
+	}
+	if page.DueLeases != "" {
+		must.Get(decide.LeaseMethod.Call(ctx, leader, shardtest.ID, decide.Renewal{Space: depot, Subject: d.subject, Keys: []byte(page.DueLeases)}))
+	}
+}
+
+// hasHadAll makes the user a former holder of every record, so that only the other guards can stop her.
+func (d *device) hasHadAll() {
+	whole := d.rig.wholeDevice()
+	whole.subject = d.subject
+	whole.pull()
 }
 
 // take installs at most so many frames.

@@ -260,7 +260,7 @@ func (s *sender) isShownAsItIs(it *item) bool {
 // shown returns a held record as the device is to have it. It is valid until the next is read.
 func (s *sender) shown(it *item) *lens.Record {
 	record := s.read(it)
-	s.Show(record, s.Author)
+	s.Show(it.Table, record, s.Author, func(key lens.Key) *lens.Record { return s.view.Record(key.Table, key.ID) })
 	return record
 }
 

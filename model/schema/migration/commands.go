@@ -171,7 +171,11 @@ func (f File) entry(c *schema.Catalog, kind schema.EntryKind, v *schema.Version)
 
 func checked(c *schema.Catalog, e schema.Entry) (schema.Entry, bool, error) {
 	e.Revision = c.Revision() + 1
-	if _, err := c.Apply(e); err != nil {
+	after, err := c.Apply(e)
+	if err == nil && (e.Kind == schema.Erase || e.Kind == schema.SetRules) {
+		err = after.CheckReadersErased()
+	}
+	if err != nil {
 		return schema.Entry{}, false, err
 	}
 	return e, true, nil

@@ -43,7 +43,9 @@ func Rules(c *schema.Catalog, name string, data []byte) (entry schema.Entry, cha
 		}
 		rules.List = append(rules.List, rc.Rule)
 	}
-	(&scopeCompiler{c, v, rules, bytes}).compile(root)
+	scopes := scopeCompiler{c, v, rules, bytes}
+	scopes.compile(root)
+	scopes.checkLeaks(root, list)
 	checkReach(c, rules, list)
 	present, _ := json.Marshal(c.Rules()) // both hold only what JSON can
 	if proposed, _ := json.Marshal(rules); string(present) == string(proposed) {

@@ -45,7 +45,7 @@ func (c *scopeCompiler) collection(n *node) *ruleCompiler {
 }
 
 func (c *scopeCompiler) scope(n *node) schema.Scope {
-	n.allow("collection", "match", "until", "lookup")
+	n.allow("collection", "match", "until", "lookup", "with")
 	table := c.collection(n).table
 	s := schema.Scope{Table: table.Identity()}
 	switch {
@@ -55,6 +55,13 @@ func (c *scopeCompiler) scope(n *node) schema.Scope {
 		n.fail("write the scope for "+c.version.TableBySlot(table.Slot).Name, "%s is a part of other records, and goes with them", table.Name)
 	case slices.ContainsFunc(c.rules.Scopes, func(other schema.Scope) bool { return other.Table == s.Table }):
 		n.fail("list all its matches in one", "%s has two scopes", table.Name)
+	}
+	if with := n.get("with"); with != nil {
+		for _, key := range []string{"match", "until", "lookup"} {
+			n.refuse(key, "a collection that goes with its parent has that one's scope")
+		}
+		s.With = parentNamed(with, table)
+		return s
 	}
 	for _, condition := range c.catalog.Conditions(c.version, table) {
 		c.refuseJoins(n, condition.Slot)
@@ -80,6 +87,26 @@ func (c *scopeCompiler) scope(n *node) schema.Scope {
 		s.Matches = append(s.Matches, schema.Match{Record: record, Token: c.overClaims(item.need("token: auth.sub", "token"), "token", expr.Dyn)})
 	}
 	return s
+}
+
+// parentNamed returns the slot of a table's cascading reference.
+func parentNamed(n *node, table *schema.Table) schema.Slot {
+	if field := table.Field(n.string()); field != nil {
+		if _, ok := table.ParentBy(field.Slot); ok {
+			return field.Slot
+		}
+	}
+	n.fail(suggest(n.text, parentPaths(table)), "%s has no reference %q that cascades from another collection", table.Name, n.text)
+	return 0
+}
+
+func parentPaths(table *schema.Table) (paths []string) {
+	for _, field := range table.Fields {
+		if _, ok := table.ParentBy(field.Slot); ok {
+			paths = append(paths, field.Path)
+		}
+	}
+	return paths
 }
 
 func (c *scopeCompiler) expression(n *node, inputs []cel.Input, name string, result expr.Type) *expr.Node {

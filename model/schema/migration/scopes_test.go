@@ -53,3 +53,45 @@ func TestABadScopeIsRefusedWithItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatIsUnclearOrGivesAwayWhatItHidesIsRefusedWithItsLine(t *testing.T) {
+	var files []migration.File
+	for _, text := range []string{
+		`{version: 1, steps: [
+		  {create: jobs, fields: {rate: int, hours: int, discount: int, customer: string}}, {create: assets, fields: {area: string}},
+		  {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}, asset: {type: ref, to: assets, on_delete: cascade}, url: string}}]}`,
+		`{version: 2, steps: [{add: jobs.total, type: int, from: rate * hours}, {extract: jobs, key: customer, into: customers, reference: customer_id}]}`,
+		`{version: 3, steps: [{alter: jobs.customer_id, on_delete: cascade}]}`,
+	} {
+		files = append(files, must.Get(migration.Parse("m.yaml", []byte(text))))
+	}
+	_, catalog, err := migration.Plan(schema.NewCatalog(), files)
+	must.Do(t, err)
+	const all = "scopes:\n- {collection: jobs, match: all}\n- {collection: assets, match: all}\n"
+	const hidesRate = all + "hide:\n- {collection: jobs, fields: [rate]}\nrules:\n"
+	const narrow = "scopes:\n- {collection: jobs, match: [{record: id, token: auth.jobs}]}\n- {collection: assets, match: [{record: area, token: auth.areas}]}\n"
+	for _, c := range []struct {
+		text string
+		line int // 0 if it is accepted
+		want string
+	}{
+		{narrow, 3, "photos could go with any of asset, job"},
+		{narrow + "- {collection: photos, with: job}", 0, ""},
+		{narrow + "- {collection: photos, with: url}", 5, `no reference "url"`},
+		{narrow + "- {collection: photos, with: job, match: all}", 5, "has that one's scope"},
+		{"scopes:\n- {collection: customers.source, match: all}\n- {collection: assets, match: all}", 3, "jobs cannot go with customers"},
+		{all + "hide:\n- {collection: jobs, fields: [total]}", 6, "starts from jobs.hours and jobs.rate"},
+		{all + "hide:\n- {collection: jobs, fields: [total, rate]}", 0, ""},
+		{all + "hide:\n- {collection: jobs, fields: [total]}\n- {collection: jobs, fields: [rate], unless: auth.role == 'clerk'}", 6, "starts from"},
+		{hidesRate + "- {name: cap, collection: jobs, valid: discount <= rate}", 8, "rule cap compares the hidden jobs.rate"},
+		{hidesRate + "- {name: cap, collection: jobs, valid: total <= 1000}", 8, "rule cap compares the hidden jobs.total"},
+		{hidesRate + "- {name: sane, collection: jobs, valid: rate >= 0 && discount >= 0}", 0, ""},
+	} {
+		_, _, err := migration.Rules(catalog, "rules.yaml", []byte("version: 3\n"+c.text))
+		if c.line == 0 && err == nil {
+			continue
+		} else if err == nil || !strings.HasPrefix(err.Error(), fmt.Sprintf("rules.yaml:%d:", c.line)) || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s\ngot %v\nwant line %d: %s", c.text, err, c.line, c.want)
+		}
+	}
+}

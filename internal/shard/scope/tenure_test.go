@@ -1,0 +1,174 @@
+package scope_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+func (d *device) isTrespassing(edit string) bool {
+	d.rig.t.Helper()
+	reason := d.edit(1, edit)
+	expect(d.rig.t, edit+": "+reason, reason == "" || strings.HasSuffix(reason, "is not known to have held"), true)
+	return reason != ""
+}
+
+func TestNobodyChangesARecordThatSheHasNeverHeld(t *testing.T) {
+	r, _, bo := twoJobs(t)
+	r.dispatch(`create invoices theirs {"text": "Unpaid"}`)
+	bo.sync()
+	for _, edit := range []string{
+		`update jobs j-ana {"notes": "All fine"}`, `create jobs j-ana {"notes": "All fine"}`, `delete jobs j-ana`, `delete readings r-ana`,
+		`update remarks m-ana {"text": "No"}`, `create readings x {"job_id": "j-ana"}`, `update readings r-bo {"job_id": "j-ana"}`,
+		`update invoices theirs {"text": "Paid"}`,
+	} {
+		expect(t, edit, bo.isTrespassing(edit), true)
+	}
+	for _, edit := range []string{
+		`create invoices his {"text": "New"}`, `update invoices his {"text": "Newer"}`, `create jobs draft {"title": "For the office"}`,
+		`create readings below {"job_id": "draft"}`, `update jobs draft {"title": "Urgent"}`, `delete remarks m-bo`,
+	} {
+		expect(t, edit, bo.isTrespassing(edit), false)
+		bo.sync()
+	}
+}
+
+func TestLateWorkOnWhatSheHasHeldIsApplied(t *testing.T) {
+	red := map[string]any{"crews": []any{"red"}}
+	for name, leaves := range map[string]func(*rig, *device){
+		"the job is reassigned twice": func(r *rig, _ *device) {
+			r.dispatch(`update jobs j {"crew": "blue"}`)
+			r.dispatch(`update jobs j {"crew": "green", "assignee": "bo"}`)
+		},
+		"she changes crew": func(_ *rig, cleo *device) { cleo.signIn(nil) },
+		"both change": func(r *rig, cleo *device) {
+			r.dispatch(`update jobs j {"crew": "blue"}`)
+			cleo.signIn(nil)
+		},
+		"she changes crew, and the matches their order": func(r *rig, cleo *device) {
+			cleo.signIn(nil)
+			r.publish("{version: 2, scopes: [{collection: jobs, match: [{record: crew, token: auth.crews}, {record: assignee, token: auth.sub}]}]}")
+		},
+		"the scopes are narrowed": func(r *rig, _ *device) { r.publish(byAssignee) },
+		"the reading goes to another job": func(r *rig, _ *device) {
+			r.dispatch(`update jobs j {"crew": "blue"}`)
+			r.dispatch(`update readings r {"job_id": "j-bo"}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _, _ := twoJobs(t)
+			r.dispatch(`create jobs j {"crew": "red"}`, `create readings r {"job_id": "j"}`)
+			cleo := r.device("cleo", red)
+			cleo.sync()
+			leaves(r, cleo)
+			r.Fold(depot)
+			for _, edit := range []string{`update jobs j {"notes": "Done"}`, `update readings r {"text": "7"}`, `create readings new {"job_id": "j"}`} {
+				expect(t, edit, cleo.isTrespassing(edit), false)
+			}
+			expect(t, "another job", cleo.isTrespassing(`update jobs j-bo {"notes": "Done"}`), true)
+		})
+	}
+}
+
+func TestANewcomerHasNotHeldWhatHerCrewOnceHad(t *testing.T) {
+	r, _, _ := twoJobs(t)
+	r.dispatch(`create jobs j {"crew": "red"}`)
+	r.dispatch(`update jobs j {"crew": "blue"}`)
+	cleo := r.device("cleo", map[string]any{"crews": []any{"red"}})
+	cleo.sync()
+	expect(t, "refused", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), true)
+}
+
+func TestALeaseDoesNotCoverWhatHerFormerCrewIsGivenAfterIt(t *testing.T) {
+	r, _, _ := twoJobs(t)
+	r.dispatch(`create jobs before {"crew": "red"}`)
+	cleo := r.device("cleo", map[string]any{"crews": []any{"red"}})
+	cleo.sync()
+	cleo.signIn(nil)
+	r.days.Add(2)
+	r.dispatch(`create jobs after {"crew": "red"}`)
+	cleo.sync()
+	expect(t, "the job that she had", cleo.isTrespassing(`update jobs before {"notes": "Done"}`), false)
+	expect(t, "the later one", cleo.isTrespassing(`update jobs after {"notes": "Done"}`), true)
+}
+
+func TestFormerScopesDoNotCoverWhatCameAfterThem(t *testing.T) {
+	r, _, bo := twoJobs(t)
+	r.publish("{version: 1, scopes: [{collection: jobs, match: [{record: notes, token: auth.sub}]}]}")
+	r.days.Add(2)
+	r.dispatch(`create jobs after {"assignee": "bo"}`)
+	bo.sync()
+	expect(t, "the job that he had", bo.isTrespassing(`update jobs j-bo {"title": "Done"}`), false)
+	expect(t, "the later one", bo.isTrespassing(`update jobs after {"title": "Done"}`), true)
+}
+
+func TestSheMayPutBackAChildOfAJobThatHasLeftHer(t *testing.T) {
+	r, ana, bo := twoJobs(t)
+	r.dispatch(`update jobs j-ana {"assignee": "cleo"}`)
+	expect(t, "the removal", ana.edit(1, `delete readings r-ana`), "")
+	expect(t, "putting it back", ana.edit(1, `create readings r-ana {"job_id": "j-ana", "text": "7"}`), "")
+	expect(t, "taking it", strings.Contains(ana.edit(1, `create readings r-ana {"job_id": "j-bo"}`), "changes who reads"), true)
+	expect(t, "a stranger's right guess, and his wrong one", bo.edit(1, `update readings r-ana {"job_id": "j-ana"}`), bo.edit(1, `update readings r-ana {"job_id": "j-x"}`))
+}
+
+func TestTheZeroThatShowsForAHiddenFieldIsNotWrittenBack(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	r.migrate(`{version: 3, steps: [{create: quotes, fields: {job_id: {type: ref, to: jobs, on_delete: cascade}, text: string, sum: {type: int, required: true}}}]}`)
+	r.publish(strings.Replace(byAssignee, "version: 1", "version: 3", 1) + "hide: [{collection: quotes, fields: [sum]}]")
+	r.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 3, r.ops(3, r.head(), `create quotes q {"job_id": "j-ana", "sum": 917}`))
+	ana.sync()
+	save := func(base any, sum string) lens.Code {
+		ops := r.ops(3, ana.Cursor, `update quotes q {"sum": `+sum+`, "text": "Sent"}`)
+		ops[0].Writes[0].Base = value.MakeDiff(must.Get(value.Encode(base)), ops[0].Writes[0].Value)
+		return r.send(decide.Caller{Subject: "ana", Author: ana.Author, Claims: ana.claims}, 3, ops)[0].Code
+	}
+	expect(t, "a figure that she typed", save(nil, "5"), lens.RuleRefused)
+	expect(t, "a zero that she typed over a figure", save(917.0, "0"), lens.RuleRefused)
+	expect(t, "the zero on show", save(nil, "0"), "")
+	whole, quotes := r.wholeDevice(), r.trans.Catalog().Version(3).Table("quotes")
+	whole.sync()
+	expect(t, "the sum", whole.Record(quotes.Slot, "q").Last(quotes.Field("sum").Slot).Value.Decode(), any(917.0))
+	expect(t, "the text", whole.Record(quotes.Slot, "q").Text(quotes.Field("text").Slot), "Sent")
+}
+
+func TestNoRuleLetsHerSearchForAHiddenValue(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	r.migrate(`{version: 3, steps: [{add: jobs.discount, type: number}]}`)
+	r.publish(strings.Replace(byAssignee, "version: 1", "version: 3", 1) + `hide: [{collection: jobs, fields: [pence], unless: auth.role == 'supervisor'}]
+rules:
+  - {name: cap, collection: jobs, on: [create, update], fields: [discount], allow: "auth.sub == 'owner' || after.discount <= after.pence"}
+  - {name: priced, collection: jobs, on: update, fields: [notes], allow: "before.pence != null && after.notes != ''"}`)
+	for _, discount := range []string{"1", "99999"} {
+		expect(t, "held", strings.HasSuffix(ana.edit(3, `update jobs j-ana {"discount": `+discount+`}`), "a field that is hidden from this user"), true)
+	}
+	expect(t, "a rule that only asks whether there is a price", ana.edit(3, `update jobs j-ana {"notes": "Done"}`), "")
+	expect(t, "her own new job", ana.edit(3, `create jobs new {"pence": 5, "discount": 1}`), "")
+	ana.signIn(map[string]any{"role": "supervisor"})
+	expect(t, "a supervisor's", ana.edit(3, `update jobs j-ana {"discount": 2}`), "")
+}
+
+func TestAWriteToWhatOnlyAMisfitHidesIsHeld(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	r.migrate(`{version: 3, steps: [{remove: jobs.pence}, {add: jobs.cost, type: int}]}`)
+	expect(t, "held", strings.HasPrefix(ana.edit(3, `update jobs j-ana {"cost": 1}`), "rule hide cannot judge"), true)
+	expect(t, "refused", strings.HasPrefix(ana.edit(1, `update jobs j-ana {"price": 1}`), "rule hide refuses"), true)
+}
+
+func TestHerDeletesConflictNamesNoRecordThatSheCannotRead(t *testing.T) {
+	r := newRig(t, machine.Config{})
+	r.publish("{version: 1, scopes: [{collection: jobs, match: all}, {collection: readings, match: [{record: text, token: auth.sub}]}]}")
+	r.dispatch(`create jobs site {"title": "Mill"}`)
+	ana := r.device("ana", nil)
+	ana.sync()
+	r.dispatch(`create readings Secret {"job_id": "site", "text": "bo"}`)
+	expect(t, "her delete", ana.edit(1, `delete jobs site`), "")
+	ana.sync()
+	conflicts := ana.Record(r.key("jobs", "").Table, "site").Conflicts
+	expect(t, "conflicts", len(conflicts), 1)
+	expect(t, "what it names", conflicts[0].Below.ID+conflicts[0].Lost.Subject+conflicts[0].Lost.Author, "")
+}

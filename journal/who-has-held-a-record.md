@@ -1,0 +1,38 @@
+# How the server knows who has held a record
+
+**The problem.** A token with a part could change any record of its space. It should change only what its user holds, has made or has held, and her offline work must still be applied after a change of crew.
+
+A record's history gives the labels that it has had, so a reassignment is easy. A change of crew is not: the job is as it was, and the edit arrives under a token that never had its label.
+
+## The options
+
+These were reasoned, and not measured.
+
+| Design | Verdict |
+|---|---|
+| Go by the history and the present token alone | Refuses all offline work after a change of crew |
+| Send the old token with the edit | It has expired, may be revoked, and the apps of 0.4 do not keep it |
+| Sign each record that is sent, and have the edit return that | Exact, but it changes the protocol and both stores, and the apps of 0.4 would have all such work refused |
+| Note each label of each subject once | Somebody who left a crew a year ago could change the jobs that it gets today |
+| Note when a token is first seen without a label | Whoever stays away is never seen without it |
+| **Leases: a download notes its labels until a day ahead** | Chosen |
+
+A record reaches a device with a part only in a download, so a record that got a label after the lease ended was never sent to her. The lease's key is a hash of the claim's expression and its value, so it outlasts new rules.
+The row is among the standings, under a key that no subject can have. A node of 0.4 stores and backs it up unread, so it needs no gate and no new format.
+
+## A wrong guess
+
+The first version read histories only through the present scopes. The law of scopes then had 3 of 631 honest additions refused, in 48 histories with 15 new rules files. Former scopes now count too.
+
+## What it costs
+
+One commit a day for each subject in each space with scopes, for which the download waits up to a second, and one row read in each pull of a part. A guarded edit now reads its record and those above it. Only late work reads histories.
+
+## Where the server cannot tell
+
+The edit is then refused and kept, and an admin can apply it.
+
+- The last download under the old token was from a node of 0.4, or was of the whole space before the rules had scopes.
+- The scopes have changed more than eight times since, or an amendment has changed what the record's history reads as.
+- The record has moved to another space, and her token has changed too. Leases are not carried with a move.
+- The record's history has expired.
