@@ -13,7 +13,8 @@ import (
 )
 
 // A row that a trigger keeps as it was may have an erased value, if its space has had an erasure since the tables were last whole, and
-// the row has a value that its record no longer has. Such a row is deleted, and comes back once the trigger takes it.
+// the row has a value that its record no longer has. Such a row is deleted, and comes back once the trigger takes it. But nothing could
+// bring back a value in a column that the database's owner has added, so a row with one stays, and is reported.
 
 // erasureSlack is how long before as_of an erasure still counts. Its time is taken before it is committed, and by another node's clock.
 const erasureSlack = 10 * time.Minute
@@ -28,9 +29,15 @@ func (db *database) removeErased(ctx context.Context, conn *pgx.Conn, line *mode
 		return err
 	}
 	for _, record := range kept {
-		if isOutdated, err := db.tables[change.Collection].hasFormerValue(ctx, conn, line.Space, record); err != nil {
+		t := db.tables[change.Collection]
+		isOutdated, err := t.hasFormerValue(ctx, conn, line.Space, record)
+		if err != nil {
 			return err
-		} else if !isOutdated {
+		}
+		isOwners, err := t.hasOwnersValue(ctx, conn, line.Space, idOf(record))
+		if err != nil {
+			return err
+		} else if !isOutdated || isOwners {
 			continue
 		}
 		removal := model.FeedChange{Collection: change.Collection, Removed: []string{idOf(record)}}
@@ -58,6 +65,16 @@ func (t *table) hasFormerValue(ctx context.Context, conn *pgx.Conn, space string
 	}
 	if isAboutValues(err) { // no row can be equal to it
 		return true, nil
+	}
+	return has, err
+}
+
+// hasOwnersValue reports whether a record's row has a value in a column that the sink does not write, and that is not generated.
+func (t *table) hasOwnersValue(ctx context.Context, conn *pgx.Conn, space, id string) (has bool, err error) {
+	for i := 0; i < len(t.parts) && err == nil && !has; i++ {
+		p := &t.parts[i]
+		own := slices.Concat([]string{`"space"`, `"id"`}, t.names[p.from:p.to])
+		err = conn.QueryRow(ctx, p.hasAdded, space, t.sought(id), p.name, own).Scan(&has)
 	}
 	return has, err
 }

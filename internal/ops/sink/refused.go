@@ -222,7 +222,7 @@ func (db *database) lacking() (all []error) {
 			}
 			why := fmt.Sprint(names[first])
 			if slices.ContainsFunc(slices.Collect(maps.Values(names)), isFromTrigger) {
-				why += "; a row that a trigger also refuses to delete still has any values that have been erased since it was written"
+				why += "; a row that has a value in a column of your own, or that a trigger also refuses to delete, still has any values that have been erased since it was written"
 			}
 			all = append(all, fmt.Errorf("%s lacks %s: %s", space, what, why))
 		}

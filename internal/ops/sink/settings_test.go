@@ -180,3 +180,29 @@ func TestIDsInADatabaseWithAnotherEncoding(t *testing.T) {
 		t.Errorf("there are %s orders", got)
 	}
 }
+
+func TestAnErasureNeverCostsARefusedRowTheOwnersColumn(t *testing.T) {
+	t.Parallel()
+	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)
+	o.write("north:a", 1, create("orders", "invoiced", fields{"item": "Valve"}), create("orders", "other", nil))
+	o.copyOrders()
+	o.execute(`ALTER TABLE v2.orders ADD invoice text; UPDATE v2.orders SET invoice = 'INV-1' WHERE id = 'invoiced';
+		CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'invoiced'; END $$;
+		CREATE TRIGGER frozen BEFORE UPDATE ON v2.orders FOR EACH ROW WHEN (old.invoice IS NOT NULL) EXECUTE FUNCTION refuse()`)
+	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders", "other", 1, model.Erase{}))
+	o.write("north:a", 1, lens.NamedOp{Op: "update", Collection: "orders", ID: "invoiced", Set: fields{"item": "Pump"}})
+	for range 2 {
+		said := o.fallsShort()
+		if got := o.selects("SELECT item || invoice FROM v2.orders"); got != "ValveINV-1" || !strings.Contains(said, `orders "invoiced"`) {
+			t.Fatalf("the orders are %q, and the sink said %q", got, said)
+		}
+	}
+}
+
+func TestAColumnThatIsEmptyOrGeneratedKeepsNoErasedItem(t *testing.T) {
+	o := withRefusedErasure(t, "'no contact'")
+	o.execute("ALTER TABLE v2.orders ADD invoice text, ADD label text GENERATED ALWAYS AS (id || '!') STORED")
+	if said := o.fallsShort(); o.hasErasedItem() {
+		t.Errorf("the erased item is still there: %s", said)
+	}
+}

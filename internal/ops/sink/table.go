@@ -58,6 +58,8 @@ type part struct {
 	create, index, upsert, remove, clear, clearThrough string
 	// hasOther takes the arguments of upsert, and asks whether any value of a stored row would be replaced.
 	hasOther string
+	// hasAdded takes a space, an id, the part's name and its quoted columns, and asks whether any other column of that row is filled.
+	hasAdded string
 }
 
 // An object says where each key of a JSON object goes: to a column, or to another object.
@@ -168,6 +170,8 @@ func (t *table) newPart(name string, from, to int) part {
 	if t.isRecoded {
 		id = `encode(convert_to(id, 'UTF8'), 'hex') COLLATE "C"`
 	}
+	p.hasAdded = fmt.Sprintf(`SELECT EXISTS (SELECT FROM (SELECT to_jsonb(t.*) AS cells FROM %s t WHERE space = $1 AND %s = $2) stored, pg_attribute
+		WHERE attrelid = $3::text::regclass AND attgenerated = '' AND '"' || attname || '"' <> ALL($4::text[]) AND cells -> attname::text <> 'null')`, name, id)
 	p.remove = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s = ANY($2::text[])", name, id)
 	p.clear = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s NOT IN (SELECT unnest($2::text[])) AND %[2]s > $3", name, id)
 	p.clearThrough = p.clear + " AND " + id + " <= $4"
