@@ -1659,3 +1659,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An offline undo on a reassigned job was refused](undo-on-a-reassigned-job-is-refused.md)
 - [`until` with a date was accepted and ignored](until-ignores-a-date.md)
 - [A rule's verdicts gave away a hidden price](verdicts-give-away-a-hidden-value.md)
+- [An unrelated erasure made the sink wipe a column of the database's owner](erasure-wiped-a-column-of-the-sinks-owner.md)
+- [The feed of edits and webhooks never told of an amendment](feed-of-edits-hid-an-amendment.md)

@@ -36,7 +36,7 @@ func (s *Server) events(c *call) error {
 		case err != nil || cursor.Epoch == 0 || checkSpace(name) != nil:
 			return model.BadRequest.With("%.80q is not a whole cursor of the space %.200q", text, name)
 		case f.wants(name):
-			f.places[name] = reads.Place{Space: name, Epoch: cursor.Epoch, Mark: reads.Mark{Position: cursor.Position, Time: cursor.Time}}
+			f.places[name] = reads.Place{Space: name, Epoch: cursor.Epoch, Revision: cursor.Catalog, Mark: reads.Mark{Position: cursor.Position, Time: cursor.Time}}
 		case len(in.Spaces) == 0:
 			return model.Forbidden.With("the token does not allow reading %s, which has a cursor: to go on without it, say which spaces to follow", name)
 		}

@@ -23,8 +23,7 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		return stretch, problem
 	}
 	late, room := s.timer(changesShare), s.budget()
-	// A line's cursor has the present lenses. A reader whose copy was made through others must not take that cursor for the copy's.
-	isOutdated := s.AfterRevision != 0 && !ShowAlike(s.t.Catalog(), s.AfterRevision, s.t.Catalog().Revision())
+	isOutdated := s.isOutdated(s.AfterRevision)
 	stretch.Through = s.eachChange(&room, late, s.t.Dependencies(s.Version), func(change *model.Change) int {
 		if isOutdated {
 			change.Stale, isOutdated = s.everyCollection(), false
@@ -37,6 +36,12 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 	}
 	return stretch, nil
 })
+
+// isOutdated reports whether a copy that was made at a revision of the catalog, or at 0 for none, was made through other lenses.
+// An edit's cursor has the present ones, so the reader must be told before it takes that cursor for the copy's.
+func (s *scene) isOutdated(revision uint64) bool {
+	return revision != 0 && !ShowAlike(s.t.Catalog(), revision, s.t.Catalog().Revision())
+}
 
 func (s *scene) everyCollection() (places []lens.Place) {
 	for _, collection := range s.t.Catalog().Version(s.Version).Collections() {

@@ -27,7 +27,7 @@ var Events = query.Read[FeedQuestion, Fed]{Name: "events", AtLeader: true, Run: 
 		s.Space, s.View = place.Space, r.Space(place.Space)
 		written := len(s.lines)
 		if to := page.advance(place); s.stopped == nil {
-			place.Position, place.Time, place.Epoch = to.Position, to.Time, to.Epoch
+			place.Position, place.Time, place.Epoch, place.Revision = to.Position, to.Time, to.Epoch, to.Catalog
 			place.Checked, place.AtHead = true, q.Heads || to.Position == s.Head()
 		} else if s.lines, a.Long = s.lines[:written], i == 0 && s.stopped == errLong; i > 0 || a.Long {
 			break // it may fit in a page of its own
@@ -62,7 +62,7 @@ type quickChange struct {
 
 // advance writes the next events of the scene's space, and returns the cursor after them.
 func (p *eventPage) advance(place Place) model.Cursor {
-	from := model.Cursor{Position: place.Position, Epoch: place.Epoch, Time: place.Time}
+	from := model.Cursor{Position: place.Position, Epoch: place.Epoch, Time: place.Time, Catalog: place.Revision}
 	if from.Epoch == 0 { // the reader has no cursor
 		from.Epoch = p.Epoch
 	}
@@ -70,7 +70,7 @@ func (p *eventPage) advance(place Place) model.Cursor {
 	case p.heads && place.Checked:
 		return from
 	case p.heads:
-		return p.moveTo(p.Head())
+		return p.moveTo(*p.cursor(p.Head()))
 	case p.Quarantined():
 		p.stopped = model.Quarantined.With("%v", space.ErrQuarantined)
 		return from
@@ -81,8 +81,11 @@ func (p *eventPage) advance(place Place) model.Cursor {
 		return p.gap(from, p.Floor(), model.Trimmed, "the log no longer reaches back to the cursor")
 	}
 	p.After = from.Position
+	isOutdated := p.isOutdated(from.Catalog)
 	through := p.eachChange(&p.room, p.late, p.dependencies, func(change *model.Change) int {
-		from = change.Cursor
+		if from = change.Cursor; isOutdated {
+			change.Stale, isOutdated = p.everyCollection(), false
+		}
 		id := p.eventID(model.EventEdit, model.Cursor{Position: from.Position, Time: from.Time}.String())
 		p.edit = model.FeedEvent[quickChange]{
 			Type: model.EventEdit, ID: id, Timestamp: change.Time, Space: p.Space, Cursor: from.String(), Data: quickChange{Change: *change},
@@ -95,14 +98,17 @@ func (p *eventPage) advance(place Place) model.Cursor {
 		}
 		return p.write(&p.edit)
 	})
-	if through > from.Position {
-		return p.moveTo(through)
+	if through <= from.Position {
+		return from
 	}
-	return from
+	to := *p.cursor(through)
+	if isOutdated { // the reader has yet to be told
+		to.Catalog = from.Catalog
+	}
+	return p.moveTo(to)
 }
 
-func (p *eventPage) moveTo(position uint64) model.Cursor {
-	to := *p.cursor(position)
+func (p *eventPage) moveTo(to model.Cursor) model.Cursor {
 	p.room.take(p.writeChange(model.FeedEvent[any]{Type: model.EventCursor, Space: p.Space, Cursor: to.String()}))
 	return to
 }

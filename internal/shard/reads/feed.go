@@ -51,6 +51,8 @@ type Place struct {
 	Mark
 	// Epoch is that of the cursor, for [Events], which uses no more of the mark than its position and time.
 	Epoch uint64 `json:",omitempty"`
+	// Revision is likewise that of the catalog through whose lenses the reader has made its copy, or 0.
+	Revision uint64 `json:",omitempty"`
 	// AtHead is set in an answer if the log has no more to send.
 	AtHead bool `json:",omitempty"`
 	// Checked says that the mark is known to be from the log's present history.
