@@ -374,3 +374,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [The PostgreSQL source compares when in doubt](source-compares-when-in-doubt.md)
 - [What has been hidden stays hidden](hidden-stays-hidden.md)
 - [How the server knows who has held a record](who-has-held-a-record.md)
+- [What a cursor covers](what-a-cursor-covers.md)

@@ -1661,3 +1661,13 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A rule's verdicts gave away a hidden price](verdicts-give-away-a-hidden-value.md)
 - [An unrelated erasure made the sink wipe a column of the database's owner](erasure-wiped-a-column-of-the-sinks-owner.md)
 - [The feed of edits and webhooks never told of an amendment](feed-of-edits-hid-an-amendment.md)
+- [A cursor of a job's old space hides an overwrite in its new one](a-cursor-of-the-old-space-covers-the-new.md)
+- [A former holder's held edit is refused when it is released](a-former-holders-held-edit-is-refused.md)
+- [A held edit expires, and its tablet says that it is safe](a-held-edit-expires-untold.md)
+- [A hidden field is overwritten with no conflict](a-hidden-field-is-overwritten-unseen.md)
+- [A tablet silently overwrites a record that it was never sent](a-part-overwrites-a-record-it-never-held.md)
+- [A tablet's delete hides colleagues' records with no conflict](a-parts-delete-hides-colleagues-work.md)
+- [The retry of a refused move writes its fields alone](a-retry-parts-a-move-from-its-fields.md)
+- [An increment starts a sum from a figure that nobody had](an-increment-starts-from-neither-order.md)
+- [An upsert that drops an item silently hides the work below it](an-upsert-hides-work-below-an-item.md)
+- [Two replacements of one item of a list both stay, and nobody is told](two-replacements-of-one-item-both-stay.md)

@@ -11,3 +11,5 @@
 **Test.** [`imported_test.go`](../../model/resolve/imported_test.go).
 
 **Cost.** Such a record is compared by its bases, as is one that somebody else has written.
+
+**The law itself** replays a history that was drawn for a device, with an import in its place, and failed if a conflict that the history settles was then missing, as at seeds 21 and 6000058. It now passes over that step, and checks all that it did before.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 func (w *world) follow(name string) *pending.Space {
@@ -103,4 +104,13 @@ func TestAnEntryKeepsItsHomeInAFormThatIsSavedAfterItHasLeft(t *testing.T) {
 	w.expect(e.Ops[0].Home, "office")
 	e = w.save(`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`)
 	w.expect(e.Ops[0].Parents[0].Home, "office")
+}
+
+func TestARetryNeverPartsAMoveFromItsFields(t *testing.T) {
+	for _, code := range []lens.Code{lens.TooLarge, lens.Parted} {
+		e := pending.Edit{Ops: []lens.Op{{}, {Transfer: &lens.Transfer{To: "south"}}}, Verdict: &wire.Verdict{Code: code}}
+		if edits := e.Retry(); len(edits) != 1 {
+			t.Errorf("after %s, a move is retried as %d edits", code, len(edits))
+		}
+	}
 }

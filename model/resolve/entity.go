@@ -59,7 +59,7 @@ func (d *decision) deletesEntityInUse() bool {
 	for _, link := range d.referrers[op.Table] {
 		for _, id := range d.children(link.Table, link.Slot, op.ID) {
 			key := lens.Key{Table: link.Table, ID: id}
-			r, view := d.record(key), d.by.View(d.lineage, d.aboutField(key, link.Slot))
+			r, view := d.record(key), d.actorAt(key).View(d.lineage, d.aboutField(key, link.Slot))
 			for slot, by := range d.claimsOf(link.Table, r).all {
 				if slot == link.Slot && !r.Deleted() && !view.Saw(by) && !confirmed.Saw(by) {
 					return true

@@ -1,6 +1,7 @@
 package resolve_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -17,9 +18,9 @@ func TestWhatImportsWroteOutlastsTheHistoryButNoErasure(t *testing.T) {
 }
 
 // In the first, an import's cell is merged with other values. In the second, a repair makes an array that is nested too deeply.
-// In the others, imports alone have written a record, and one of their writes was merged.
+// In the third and the last, imports alone have written a record, and one of their writes was merged. The fourth settles a missing conflict.
 func TestRareHistoriesOfImportsHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{5000021, 5000249, 5000308, 6000465} {
+	for _, seed := range []int{5000021, 5000249, 5000308, 6000058, 6000465} {
 		if broken := try(&trial{seed: seed}, playImports); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
@@ -36,7 +37,10 @@ func playImports(t *trial) {
 		if step.Author != "" && step.Author == importer {
 			step.Author = lens.ImportPrefix + strings.Repeat("A", lens.ImportDigits)
 		}
-		must.Get(player.Do(step))
+		// The history was drawn for a device. An import has fewer conflicts with its own earlier runs, so one that it settles may be missing.
+		if _, err := player.Do(step); !errors.Is(err, story.ErrNoConflict) {
+			must.Get(0, err)
+		}
 	}
 	s, res := player.Space, player.Space.Resolver()
 	for _, key := range s.Keys() {
@@ -65,6 +69,25 @@ func playImports(t *trial) {
 		law(sameViews(res, key, imported(), before), "erasure takes just its field out of a base", key)
 		for set := range r.Sets {
 			law(!slices.Contains(erased, set.Slot), "an erased field leaves the ledger", key, set)
+		}
+	}
+}
+
+func TestAnImportHasSeenNoColleaguesWorkBelowWhatItDeletes(t *testing.T) {
+	importer := lens.ImportPrefix + strings.Repeat("A", lens.ImportDigits)
+	for author, conflicts := range map[string]int{"ana": 1, importer: 0} {
+		s := story.NewSpace(translator(`{create: visits, fields: {task: string}}, {create: readings, fields: {visit: {type: ref, to: visits, on_delete: cascade}}}`))
+		devices := map[string]*story.Device{"ana": s.NewDevice("ana"), importer: s.NewDevice(importer)}
+		edit := func(author string, op lens.NamedOp) {
+			devices[author].Sync()
+			must.Get(devices[author].Edit(1, []lens.NamedOp{op}, false))
+			devices[author].Sync()
+		}
+		edit(importer, lens.NamedOp{Op: "create", Collection: "visits", ID: "v"})
+		edit(author, lens.NamedOp{Op: "create", Collection: "readings", ID: "r", Set: values{"visit": "v"}})
+		edit(importer, lens.NamedOp{Op: "delete", Collection: "visits", ID: "v"})
+		if got := s.Record(s.Translator().Catalog().Version(1).Table("visits").Slot, "v").Conflicts; len(got) != conflicts {
+			t.Errorf("a reading by %s gives %d conflicts", author, len(got))
 		}
 	}
 }

@@ -77,3 +77,23 @@ func TestAFigureThatIsTypedAgainWhileTheFirstIsHeldIsAConflict(t *testing.T) {
 		t.Errorf("the sum is %v, with no conflict", job["used"])
 	}
 }
+
+// Ana's increment first gives 31, and Bo's changes first give 4,011. To count only his removal gave 11.
+func TestAnIncrementStartsFromTheFigureOnShowAlthoughAChildHasLeft(t *testing.T) {
+	s := story.NewSpace(translator(`{create: jobs, fields: {title: string}}, {create: parts, fields: {cost: int, job: {type: ref, to: jobs, on_delete: cascade}}}`,
+		`{add: jobs.total, type: int, merge: sum, from: parts.cost.sum()}`))
+	part := func(id string, cost int) lens.NamedOp {
+		return lens.NamedOp{Op: "create", Collection: "parts", ID: id, Set: values{"cost": cost, "job": "j"}}
+	}
+	bo := s.NewDevice("bo")
+	must.Get(bo.Edit(2, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "j"}, {Op: "create", Collection: "jobs", ID: "k"}, part("p", 10), part("q", 20)}, false))
+	bo.Sync()
+	ana := s.NewDevice("ana")
+	must.Get(ana.Edit(2, []lens.NamedOp{{Op: "update", Collection: "jobs", ID: "j", Increment: map[string]float64{"total": 1}}}, false))
+	must.Get(bo.Edit(2, append(update("parts", "q", values{"job": "k"}), part("r", 4000)), false))
+	bo.Sync()
+	ana.Sync()
+	if doc, _ := s.Public.Get(2, "jobs", "j"); number(doc["total"]) != 31 {
+		t.Errorf("the total is %v", doc["total"])
+	}
+}

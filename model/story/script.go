@@ -81,6 +81,9 @@ const (
 	Open      Verb = "open"      // all that are open, by the writes of their sides
 )
 
+// ErrNoConflict is the error of a step that settles a conflict, if its author has none on show.
+var ErrNoConflict = errors.New("that author has no conflict on show")
+
 // Applied is the answer to an edit that is not rejected.
 const Applied = "applied"
 
@@ -196,7 +199,7 @@ func (p *Player) edit(step Step) (any, error) {
 	case KeepLost, KeepWon:
 		open := conflictsIn(d.Conflicts)
 		if len(open) == 0 {
-			return nil, errors.New("that author has no conflict on show")
+			return nil, ErrNoConflict
 		}
 		e, err = d.Settle(p.Space.Translator().Catalog().Head(), open[0].Record, open[0].ID(), step.Do == KeepLost)
 	default:

@@ -44,6 +44,7 @@ func Set(base, theirs, ours any) (_ any, clashed, ok bool) {
 
 // List is [Set] for an array whose equal items are different items, so each side's additions all arrive. Where both
 // sides removed a value that the base repeats, they may not have meant the same item, and the merge clashes.
+// So it does where both have put something in place of one item, since the result then has both replacements.
 func List(base, theirs, ours any) (_ any, clashed, ok bool) {
 	var counts [3]map[value.Raw]int
 	var sides [3]any
@@ -75,6 +76,10 @@ func List(base, theirs, ours any) (_ any, clashed, ok bool) {
 		t, o := counts[1][key], counts[2][key]
 		clashed = clashed || min(t, o) > 0 && max(t, o) < count
 	}
+	theirReplaced, ourReplaced := replaced(sides[0].([]any), sides[1].([]any)), replaced(sides[0].([]any), sides[2].([]any))
+	for item := range ourReplaced {
+		clashed = clashed || theirReplaced[item]
+	}
 	order, _, _ := Set(sides[0], sides[1], sides[2])
 	merged := order.([]any)
 	for i, number := range merged {
@@ -84,6 +89,31 @@ func List(base, theirs, ours any) (_ any, clashed, ok bool) {
 		return nil, clashed, true
 	}
 	return merged, clashed, true
+}
+
+// replaced returns the items of a base that a side lacks, where it has a new one behind the same old item. No item is there twice.
+func replaced(base, side []any) map[any]bool {
+	isOld, isKept, isFollowed := map[any]bool{}, map[any]bool{}, map[any]bool{}
+	for _, item := range base {
+		isOld[item] = true
+	}
+	var last any // the start of the list is nil
+	for _, item := range side {
+		if isOld[item] {
+			isKept[item], last = true, item
+		} else {
+			isFollowed[last] = true
+		}
+	}
+	found, last := map[any]bool{}, nil
+	for _, item := range base {
+		if isKept[item] {
+			last = item
+		} else if isFollowed[last] {
+			found[item] = true
+		}
+	}
+	return found
 }
 
 // members are the distinct items of an array, by their encoding.

@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -102,4 +104,33 @@ func TestAHeldPhotoFollowsItsRecord(t *testing.T) {
 	if got := string(must.Get(io.ReadAll(file.Body))); got != content {
 		t.Errorf("the new space answers %s with %q", file.Status, got)
 	}
+}
+
+func TestAFormerHoldersLateEditIsAppliedOnceItIsReleased(t *testing.T) {
+	t.Parallel()
+	admin, spaces := start(t), crews(t)
+	const own = `{name: own, collection: inspections, on: update, allow: before.inspector == auth.sub || auth.sub == "sue", former_holders: {by: inspector, for: 168h}}`
+	ana, sue := admin.desk("ana", spaces[0]), admin.desk("sue", spaces[1])
+	ana.send(1, create("x", `{"title": "Pump", "inspector": "ana"}`)).verdicts("applied")
+	ana.look()
+	admin.move("x", spaces[0], spaces[1]).has(`{}`)
+	sue.look().send(1, update("x", `{"inspector": "cy"}`)).verdicts("applied")
+	admin.publishRules(1, own, `{name: broken, collection: inspections, on: update, allow: int(after.title) > 0}`).has(`{}`)
+	ana.send(1, update("x", `{"notes": "Gas leak"}`)).verdicts("rule_undecided")
+	admin.publishRules(1, own).has(`{}`)
+	eventually(t, "no edit to be held", func() bool { return len(decode[model.Rules](admin.get("/v1/admin/rules").body).Held) == 0 })
+	admin.job(spaces[1], "x", 1).has(`{"notes": "Gas leak"}`)
+}
+
+func TestAnEditThatARuleHoldsOutlastsTheRetention(t *testing.T) {
+	t.Parallel()
+	admin := start(t, func(config *node.Config) { config.Retention = time.Second })
+	ana := admin.desk("ana", "north:crew")
+	ana.send(1, create("x", `{"title": "Pump"}`)).verdicts("applied")
+	admin.publishRules(1, `{name: broken, collection: inspections, on: update, allow: int(after.title) > 0}`).has(`{}`)
+	ana.look().send(1, update("x", `{"notes": "Gas leak"}`), update("x", `{"title": 1}`)).verdicts("rule_undecided", "invalid")
+	eventually(t, "the invalid edit to expire", func() bool { return !strings.Contains(string(admin.get(crew+"/rejections").body), `"invalid"`) })
+	admin.publishRules(1).has(`{}`)
+	admin.awaitHeld(0)
+	admin.job("north:crew", "x", 1).has(`{"notes": "Gas leak"}`)
 }

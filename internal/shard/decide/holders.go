@@ -31,9 +31,10 @@ func (h history) Past(key lens.Key) rules.Past {
 }
 
 // Counts also requires that the space had met the writer by then, or somebody who joins a crew could edit the jobs that it once had.
-// A guest's own space has been asked the same about the record's move.
+// The space to which a late edit was sent has been asked the same about the record's move, also if the edit has been held here since.
 func (h history) Counts(key lens.Key, ended *rules.PastStep, limit time.Duration) bool {
-	isNewcomer := !h.isGuest() && h.request.Subject != "" && (h.standing.met == 0 || h.standing.met > ended.Position)
+	isLate := h.isGuest() || h.sentTo() != h.tx.Name()
+	isNewcomer := !isLate && h.request.Subject != "" && (h.standing.met == 0 || h.standing.met > ended.Position)
 	return !isNewcomer && h.now < h.timeOf(key, ended)+uint64(limit.Milliseconds())
 }
 

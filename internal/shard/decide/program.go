@@ -57,6 +57,8 @@ type Lowering struct {
 	Seats *seat.Index
 	// Named is empty unless the edit has followed its records out of Origin. It then has what its ids meant there, with their homes.
 	Named []lens.Address
+	// Horizon is 0 unless the edit has followed its records out of Origin. No cursor of that space covers what they have had after it.
+	Horizon uint64
 	// WentTo is [resolve.Record.WentTo] for a record of the space.
 	WentTo func(holder lens.Key, row string) (lens.Key, bool)
 	// OnlyNew is that of the [Request].
@@ -87,6 +89,9 @@ func (w *work) lower(e *edit) *lens.Error {
 		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, WentTo: w.wentTo, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
 		Text: text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
 		KeptText: func() string { return text }, Past: w.recollect, History: lower.History{Former: w.former, Departed: w.departed, Unapplied: w.unapplied},
+	}
+	if visit := w.request.Visit; visit != nil && w.run.Space != w.tx.Name() && visit.Stay > 0 {
+		e.lowering.Horizon = cmp.Or(visit.Left, visit.Stay-1)
 	}
 	ops, err := w.config.Lower(e.lowering)
 	if err == nil {

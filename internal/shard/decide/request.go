@@ -192,6 +192,8 @@ type Visit struct {
 	Renumbered []uint64
 	// IsNewWriter says that the edit's own space has no receipt of its writer under this subject.
 	IsNewWriter bool
+	// Left is the position at which the first of the edit's records left the edit's own space. A carrier of release 0.4 gives 0.
+	Left uint64
 }
 
 // These are the tags of later fields, which a node of release 0.2 ignores.
@@ -204,6 +206,7 @@ const (
 	movedTag      = 4  // [Request.Moved]
 	wholesTag     = 9  // [Run.Whole]
 	revisionTag   = 10 // [Redo.Revision]
+	leftTag       = 12 // [Visit.Left]
 	inheritedTag  = 1  // [Reply.IsInherited]
 )
 
@@ -229,7 +232,9 @@ func (q *Request) Encode() []byte {
 		if len(v.Renumbered) > 0 {
 			b = wire.AppendString(wire.AppendUint(b, renumberedTag), wire.Freeze(seat.AppendNumbers(nil, v.Renumbered)))
 		}
-		b = appendFlag(b, newWriterTag, v.IsNewWriter)
+		if b = appendFlag(b, newWriterTag, v.IsNewWriter); v.Left > 0 {
+			b = wire.AppendString(wire.AppendUint(b, leftTag), wire.Freeze(wire.AppendUint(nil, v.Left)))
+		}
 	}
 	if q.Backlog > 0 {
 		b = wire.AppendString(wire.AppendUint(b, backlogTag), wire.Freeze(wire.AppendUint(nil, q.Backlog)))
@@ -273,6 +278,8 @@ func (q *Request) decode(encoded []byte) error {
 			q.Visit.Renumbered = seat.ReadNumbers(new(wire.NewReader(field)))
 		case tag == newWriterTag && q.Visit != nil:
 			q.Visit.IsNewWriter = true
+		case tag == leftTag && q.Visit != nil:
+			q.Visit.Left = new(wire.NewReader(field)).Uint()
 		case tag == backlogTag:
 			q.Backlog = new(wire.NewReader(field)).Uint32()
 		case tag == revisionTag:

@@ -45,6 +45,9 @@ type Place struct {
 	Holders []string `json:",omitempty"`
 	// Detours is the result of [detours], if the seat is not in the space that was asked first.
 	Detours []byte `json:",omitempty"`
+
+	// leftFirst is the position at which the seat left the space that was asked first, or 0.
+	leftFirst uint64
 }
 
 // addressOf returns the address of the seat, with its home.
@@ -138,6 +141,10 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from, subj
 		for j, i := range asked {
 			answers[j].IsCutOff = places[i].IsCutOff || answers[j].IsCutOff
 			answers[j].IsRenumbered = places[i].IsRenumbered || answers[j].IsRenumbered
+			answers[j].leftFirst = places[i].leftFirst
+			if hop == 0 && !answers[j].IsHere() {
+				answers[j].leftFirst = answers[j].Left
+			}
 			answers[j].Held = append(places[i].Held, answers[j].Held...)
 			places[i], addresses[i] = answers[j], answers[j].addressOf(addresses[i].Key)
 		}
@@ -191,7 +198,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 		return decide.Reply{}, err
 	}
 	visit := found.visit(run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next), k.begun.Next <= 1)
-	visit.Renumbered = cursors
+	visit.Renumbered, visit.Left = cursors, found.leftFirst
 	reply, err := k.send(ctx, found.Space, []Run{renumbered}, &visit)
 	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && !found.allowed {
 		// Its author may have had the record, in a history that a restore has lost.
@@ -284,6 +291,9 @@ func (k *carrier) findingOf(from string, search *decide.Search, places []Place) 
 	for i, a := range search.Named {
 		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
 		found.isRenumbered = found.isRenumbered || places[i].IsRenumbered
+		if left := places[i].leftFirst; left != 0 && (found.leftFirst == 0 || left < found.leftFirst) {
+			found.leftFirst = left
+		}
 		if found.named = append(found.named, places[i].addressOf(a.Key)); len(places[i].Held) > 0 {
 			found.held = append(found.held, decide.HeldElsewhere{Key: a.Key, Writes: string(places[i].Held)})
 		}

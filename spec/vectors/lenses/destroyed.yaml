@@ -217,3 +217,23 @@ vectors:
     - ana v1 creates c.photos.marks/m in p: {text: Inlet, kind: label}
     - bo v2 deletes c.photos/p
     - open conflicts: []
+---
+about: Two people change the lines of an address, which a later version has made a list.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {address: string}}]}
+  - {version: 2, steps: [{convert: c.address, to: {lines: {type: array, of: string}}, up: 'address.split(", ")', down: 'lines.join(", ")'}]}
+  - {version: 3, steps: [{alter: c.lines, type: list}]}
+given:
+  - office v1 creates: {address: "1 Mill Lane, Leeds, LS1"}
+  - bo goes offline
+  - ana v1 updates: {address: "11 Mill Lane, Leeds, LS1"}
+vectors:
+  two replacements of one line are a conflict:
+    - bo v1 updates: {address: "1 Mill Road, Leeds, LS1"}
+    - conflicts: [v1 address over v1 address]
+    - ana keeps the lost side
+    - v1 reads: {address: "11 Mill Lane, Leeds, LS1"}
+  a replacement and an addition elsewhere are none:
+    - bo v1 updates: {address: "1 Mill Lane, Leeds, LS1, England"}
+    - open conflicts: []
+    - v1 reads: {address: "11 Mill Lane, Leeds, LS1, England"}
