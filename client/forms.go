@@ -30,10 +30,14 @@ func (c *Client) past() pending.Past {
 
 func (e *Edit) mayBeOfForm() bool { return e.edit.LacksNotes || len(e.edit.Notes) > 0 }
 
-// noteForgotten is told of each edit that leaves the storage.
+// noteForgotten is told of each edit that leaves the storage. One that has had no effect matters only as the link to later saves of its form.
 func (c *Client) noteForgotten(e *Edit) {
 	all := c.identity.Forgotten
-	if e.isApplied() && e.mayBeOfForm() && !slices.Contains(all, e.edit.Writer) {
+	if !e.mayBeOfForm() || slices.Contains(all, e.edit.Writer) {
+		return
+	}
+	goesOn := func(later *Edit) bool { return later.edit.GoesOnFrom(&e.edit) }
+	if e.isApplied() || e.verdict() != nil && len(c.editsWhere(goesOn)) > 0 {
 		c.identity.Forgotten = append(all[max(0, len(all)+1-maxForgotten):], e.edit.Writer)
 		c.identity.KnowsWriters = c.identity.KnowsWriters && len(all) < maxForgotten
 		c.saveIdentity()

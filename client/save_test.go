@@ -9,7 +9,10 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/query"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // hasAll reports whether a value has all that another has, and arrays that are as long.
@@ -125,4 +128,116 @@ func TestTokensTellTwoFormsFromOneThatSavesTwice(t *testing.T) {
 			c.Error("it was taken for a save with no changes")
 		}
 	})
+}
+
+func TestTheNextSaveFindsTheEntriesThatTheLastOneMade(t *testing.T) {
+	run := resavers(t)
+	texts := func(s *client.Space, id string) (all []string) {
+		r, _ := s.Record(jobs, id)
+		for _, step := range r.Fields["steps"].([]any) {
+			all = append(all, fmt.Sprint(step.(fields)["text"], " ", step.(fields)["note"]))
+		}
+		return all
+	}
+	noteFirst := func(shown fields) fields {
+		first := maps.Clone(shown["steps"].([]any)[0].(fields))
+		first["note"] = "Done"
+		return fields{"steps": []any{first}}
+	}
+	for _, how := range []string{"next", "restored", "the saved values"} {
+		run("copied from another record, from "+how, func(c *crew) {
+			must.Get(c.hers.Create(jobs, "template", fields{"steps": checks("Drain", "Paint")}))
+			template, _ := c.hers.Record(jobs, "template")
+			copied := fields{"id": "j", "steps": template.Fields["steps"]}
+			next := must.Get(saveWhole(c.hers, job(c.hers), copied))
+			if how == "restored" {
+				c.relaunch(1)
+			} else if how == "the saved values" {
+				next = client.Record{Fields: copied}
+			}
+			must.Get(saveWhole(c.hers, next, noteFirst(next.Fields)))
+			if got := fmt.Sprint(texts(c.hers, "j"), texts(c.hers, "template")); got != "[Drain Done] [Drain <nil> Paint <nil>]" {
+				c.Errorf("the job and the template have %s", got)
+			}
+		})
+	}
+	run("reworded by a colleague", func(c *crew) {
+		next := must.Get(saveWhole(c.hers, job(c.hers), fields{"steps": checks("Drain")}))
+		c.sync(c.ana, c.bo)
+		reworded := job(c.his).Draft()["steps"].([]any)[0].(fields)
+		reworded["text"] = "Empty"
+		c.boWrites(jobs, "j", fields{"steps": append(checks("Isolate"), reworded)})
+		must.Get(saveWhole(c.hers, next, noteFirst(next.Fields)))
+		if got := fmt.Sprint(texts(c.hers, "j")); got != "[Isolate <nil> Empty Done]" {
+			c.Errorf("the steps are %s", got)
+		}
+	})
+}
+
+func TestOneFormsSaveCountsOnlyWhileItStands(t *testing.T) {
+	run := resavers(t)
+	work := fields{"stock": -2, "steps": checks("Drain"), "site": fields{"gate": "Red"}}
+	hasWork := func(c *crew) {
+		c.Helper()
+		if c.sync(c.ana); !hasAll(job(c.hers).Fields, asJSON(work)) {
+			c.Errorf("the job is %v", job(c.hers).Fields)
+		}
+	}
+	run("it is undone and redone", func(c *crew) {
+		shown := job(c.hers)
+		must.Get(saveWhole(c.hers, must.Get(saveWhole(c.hers, shown, work)), shown.Fields))
+		must.Get(saveWhole(c.hers, shown, work))
+		hasWork(c)
+	})
+	run("it is rejected and dismissed", func(c *crew) {
+		rules := `{version: 1, rules: [{name: key, collection: jobs, valid: 'site.key != "Bent"'}]}`
+		must.Get(admin.New(c.url, "").PublishRules(c.ctx, model.File{Name: "rules.yaml", Source: rules}))
+		shown := job(c.hers)
+		saveWith := func(key string) {
+			must.Get(saveWhole(c.hers, shown, fields{"stock": -2, "steps": work["steps"], "site": fields{"gate": "Red", "key": key}}))
+		}
+		saveWith("Bent")
+		saveWith("Brass")
+		c.sync(c.ana)
+		must.Do(c.T, c.ana.Dismiss(c.ana.Rejected()[0]))
+		saveWith("Brass")
+		hasWork(c)
+	})
+}
+
+func TestARestoredFormOfAJobThatHasLeftGuessesNothing(t *testing.T) {
+	run := resavers(t)
+	for name, s := range map[string]struct {
+		earlier, later fields
+		fails          bool
+	}{
+		"it changes an array":     {nil, fields{"due": checks("Red", "Blue")}, true},
+		"it repeats a sum":        {fields{"stock": 1}, fields{"stock": 1}, true},
+		"it repeats an entry":     {fields{"steps": checks("Red")}, fields{"steps": checks("Red")}, true},
+		"it changes other fields": {fields{"stock": 1}, fields{"site": fields{"gate": "Red"}, "steps": checks("Red")}, false},
+	} {
+		run(name, func(c *crew) {
+			c.boWrites(jobs, "j", fields{"due": checks("Red")})
+			shown := throughJSON(job(c.hers))
+			must.Get(saveWhole(c.hers, shown, s.earlier))
+			must.Get(c.hers.QueueMove(jobs, "j", c.space+"-other", nil))
+			c.sync(c.ana)
+			c.relaunch(1)
+			if _, err := saveWhole(c.hers, shown, s.later); (err != nil) != s.fails {
+				c.Errorf("the error is %v", err)
+			}
+		})
+	}
+}
+
+func TestAFormSavesBesideJSONOfTheGreatestDepth(t *testing.T) {
+	t.Parallel()
+	w, deep := worldOf(t, `{create: jobs, fields: {title: string, extra: json}}`), any(1.0)
+	for range value.MaxDepth {
+		deep = []any{deep}
+	}
+	_, s := w.open(w.config(1, client.NewMemory()))
+	must.Get(s.Create(jobs, "j", fields{"extra": deep}))
+	must.Get(saveWhole(s, job(s), fields{"title": "Pump"}))
+	w.holds(s, jobs, "j", fields{"title": "Pump", "extra": deep})
 }

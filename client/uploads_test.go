@@ -2,11 +2,13 @@ package client
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 const withPhotos = `{create: jobs, fields: {title: string, photos: {type: array, of: file}}}`
@@ -78,15 +80,15 @@ func TestAReaderOutlastsAnotherCopyOfItsFileAndAFullCache(t *testing.T) {
 	}
 }
 
+// To look at every upload for each file would take hours here, and the test would never end.
 func TestTheCacheIsTrimmedWithOneLookAtEachUpload(t *testing.T) {
-	const files = 100
+	const files = 200_000
 	c := offline(t, NewMemory(), bundleOf(t, 1, withPhotos), here)
 	for i := range files {
-		ref := must.Get(c.AddFile(strings.NewReader(strings.Repeat("x", i)), ""))
-		must.Get(c.Space(here).Create("jobs", ref[7:20], fields{"photos": []any{ref}}))
+		file := schema.FileRef{Hash: fmt.Sprintf("%064x", i), Size: 1}
+		c.kept[file.Hash], c.uploads[file.Hash] = &keptFile{Hash: file.Hash, Size: 1}, &Upload{Ref: file.String()}
 	}
-	// To read an upload's reference allocates, so this counts the looks and needs no clock.
-	if allocations := testing.AllocsPerRun(1, func() { c.trimCache(1) }); allocations > 10*files {
-		t.Errorf("it allocates %v times", allocations)
+	if c.trimCache(0) {
+		t.Error("an unsent file was taken for a cached one")
 	}
 }

@@ -375,3 +375,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [What has been hidden stays hidden](hidden-stays-hidden.md)
 - [How the server knows who has held a record](who-has-held-a-record.md)
 - [What a cursor covers](what-a-cursor-covers.md)
+- [One memory of a form's saves](one-memory-of-saves.md)

@@ -1671,3 +1671,14 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An increment starts a sum from a figure that nobody had](an-increment-starts-from-neither-order.md)
 - [An upsert that drops an item silently hides the work below it](an-upsert-hides-work-below-an-item.md)
 - [Two replacements of one item of a list both stay, and nobody is told](two-replacements-of-one-item-both-stay.md)
+- [A restored form repeated its save after an upgrade](converted-form-repeats-its-save.md)
+- [JSON of the greatest depth crashed a Go form](deep-json-crashes-a-go-form.md)
+- [A failed save was written inside a transaction](failed-save-is-written-inside-a-transaction.md)
+- [The form of a moved job could not be saved after any erasure](form-of-a-moved-job-fails-after-an-erasure.md)
+- [A form that went back after a rejection repeated its later saves](form-that-goes-back-repeats-later-saves.md)
+- [A Go form's next save wrote to the job that it had copied from](go-forms-next-save-lacks-its-entries-ids.md)
+- [The changes of a rejected save could never be saved again](rejected-saves-changes-cannot-be-saved-again.md)
+- [A restored Go form of a job that had left wiped its array, or repeated its save](restored-go-form-of-a-departed-job.md)
+- [A retried save counted again when its form saved](retried-save-counts-again.md)
+- [A save was dropped after its user had undone the last](save-is-dropped-after-an-undo.md)
+- [Two forms' items became one](two-forms-items-become-one.md)

@@ -8,6 +8,6 @@
 
 **Fix.** It collects the unsent hashes once. On a busy machine all 800 then went in 4 s.
 
-**Test.** `TestTheCacheIsTrimmedWithOneLookAtEachUpload` in `client/uploads_test.go`, which counts allocations.
+**Test.** `TestTheCacheIsTrimmedWithOneLookAtEachUpload` in `client/uploads_test.go`, which the old code cannot finish. Its first form counted allocations, and passed on the old code too.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
-// Promised (docs/reference/sdk.md): if two forms show equal values and make the same change to a sum, the second is never dropped in silence.
+// Promised (docs/reference/sdk.md): if two forms show equal values and make the same change, the second is never dropped in silence.
 import assert from "node:assert/strict";
 import { CLIENTS, copyOf, jobsWith, settle } from "./form-users.js";
-import { knownBug, story, World } from "./world.js";
+import { show, story, World } from "./world.js";
 
 const SUM = "{type: int, merge: sum}";
 const FIELDS = {
@@ -45,8 +45,8 @@ for (const [client, start] of Object.entries(CLIENTS))
         };
         await ana.save(first, takes(first, 1));
         await ana[between]?.();
-        assert.equal(await ana.save(second, takes(second, 1)), "invalid");
-        assert.equal(await ana.save(second, { ...takes(second, 1), notes: "Van 2" }), undefined);
+        const notes = between === "sync" ? {} : { notes: "Van 2" };
+        assert.equal(await ana.save(second, { ...takes(second, 1), ...notes }), undefined);
         await ana.relaunch();
         assert.deepEqual(await outcome(), [9, ["maybe_repeated"]]);
         await (await ana.rejected())[0].retry();
@@ -70,16 +70,28 @@ for (const [how, read, codes] of [
     );
   });
 
+const SPARE = { name: "Spare" };
+const COUNTED = { ...SPARE, stock: 2 };
+
 for (const [client, start] of Object.entries(CLIENTS))
-  knownBug(`two forms add an equal item, in ${client}`, /is added once, untold/, async () => {
-    const w = await worldOf(client);
-    const ana = await start(w);
-    const [first, second] = [copyOf(await ana.read("j")), copyOf(await ana.read("j"))];
-    const adds = ({ bins }) => ({ bins: [...bins, { name: "Spare", stock: 1 }] });
-    await ana.save(first, adds(first));
-    const refusal = await ana.save(second, adds(second));
-    await settle(ana);
-    const isTold = refusal || (await ana.rejected()).length > 0;
-    const { bins } = await w.get(1, "jobs", "j");
-    assert.ok(bins.length === 4 || isTold, "the item is added once, untold");
-  });
+  for (const [how, copy] of Object.entries({ copies: copyOf, "two reads": (job) => job }))
+    for (const items of [
+      [SPARE, SPARE],
+      [SPARE, COUNTED],
+      [COUNTED, SPARE],
+    ])
+      story(`two forms on ${how} add ${show(items)}, in ${client}`, async () => {
+        const w = await worldOf(client);
+        const ana = await start(w);
+        const forms = [copy(await ana.read("j")), copy(await ana.read("j"))];
+        for (const [i, shown] of forms.entries())
+          assert.equal(await ana.save(shown, { bins: [...shown.bins, items[i]] }), undefined);
+        for (const edit of await ana.rejected())
+          await (edit.code === "maybe_repeated" ? edit.retry() : edit.dismiss());
+        await settle(ana);
+        const added = (await w.get(1, "jobs", "j")).bins.slice(2);
+        assert.deepEqual(
+          added.map(({ stock }) => `${stock}`).sort(),
+          items.map(({ stock = null }) => `${stock}`).sort(),
+        );
+      });

@@ -24,7 +24,7 @@ async function sdkUser(world, version = 1) {
     save: (shown, values) => refusalOf(device.s.jobs.update(shown, values)),
     change: (id, how) => device.s.jobs.update(id, (job) => void how(job)),
     sync: () => device.sync().then(() => device.off()),
-    relaunch: () => device.launch(),
+    relaunch: async (newer) => device.launch(newer && (await world.schema(newer))),
     rejected: () => device.db.rejected,
     conflicts: () => device.db.conflicts,
   };
@@ -54,7 +54,7 @@ async function goUser(world, version = 1) {
       await save(id, Object.fromEntries(Object.entries(job).filter(isChanged)));
     },
     sync: () => call("sync"),
-    relaunch: () => call("open"),
+    relaunch: (newer = app.version) => call("open", { version: (app.version = newer) }),
     rejected: async () =>
       (await call("rejected")).map(({ key, code }) => ({
         code,

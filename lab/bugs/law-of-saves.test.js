@@ -3,13 +3,18 @@
 // relaunch, and an erasure may take the device's notes. Every value and item is a new word, so the judge needs no model of a client:
 //
 //   kept     a word that somebody else wrote is on show at the end, unless there is a conflict
-//   once     no word is on show twice, once the app has retried what was listed
+//   once     no word is on show twice, once the app has retried what was listed, but for what may be repeated
 //   meant    the form's own words on show are then those of its last save that did not fail, unless there is a conflict
 //   quiet    a form that goes on from its saved values is never refused, and has nothing listed, while the device has its notes
 //
 // Several forms are then opened on equal values, and each takes from one sum:
 //
 //   counted  every withdrawal counts once, if the app reads again after a refusal and retries only what is listed as maybe repeated
+//
+// One form then goes back and forth between the objects that it has saved, and two equal forms add an equal item:
+//
+//   undone   the record ends with the values of the last save, and nothing is refused or listed
+//   added    both items count, as the withdrawals do
 //
 // SEED and STORIES set the first seed and how many are played.
 import assert from "node:assert/strict";
@@ -35,6 +40,7 @@ const FIELDS = {
 const LISTS = Object.keys(FIELDS).slice(1, -1);
 const hasObjects = (field) => FIELDS[field].includes(ITEM);
 const wordsIn = (value, by) => show(value).match(new RegExp(`"${by}\\d+"`, "g")) ?? [];
+const isRepeat = ({ code }) => code === "maybe_repeated";
 
 class Story {
   words = 0;
@@ -119,8 +125,9 @@ class Story {
       meant = copyOf(values);
       if (style === "saved") shown = meant;
       // The app retries blindly, which may undo what its own user did elsewhere. That is what a retry asks for.
-      if (listed[0]) this.others = this.others.filter((each) => !each.startsWith('"own'));
-      for (const edit of listed) await edit.retry();
+      if (!listed.every(isRepeat))
+        this.others = this.others.filter((each) => !each.startsWith('"own'));
+      for (const edit of listed) await (isRepeat(edit) ? edit.dismiss() : edit.retry());
       if (this.below(2)) await settle(ana, bo);
       if (this.below(3) === 0) await this.somebodyAdds();
       if (this.below(20) === 0) await this.eraseAnotherJob();
@@ -131,6 +138,50 @@ class Story {
     }
     await this.judge(meant);
     await this.withdrawInEqualForms();
+    await this.undoAndRedo();
+    await this.addInEqualForms();
+  }
+
+  async undoAndRedo() {
+    const { world, ana, bo, id } = this;
+    const states = [await ana.read(id)];
+    const textOf = (job) => show([job.stock, wordsIn(job, "[a-z]+").sort()]);
+    for (let at = 0, steps = 3 + this.below(4); steps > 0; steps--) {
+      const from = states[at];
+      if (at > 0 && this.below(2)) at--;
+      else if (!states[++at]) {
+        states[at] = { ...copyOf(from), stock: from.stock - 1 };
+        this.type(states[at]);
+      }
+      const refusal = await ana.save(from, states[at]);
+      this.log.push(`go to state ${at} ${textOf(states[at])} ${refusal ?? ""}`);
+      if (this.below(2)) await ana.sync();
+      if (steps === 1) await settle(ana, bo);
+      const job = steps === 1 ? await world.get(1, "jobs", id) : states[at];
+      if (refusal || (await ana.rejected())[0] || textOf(job) !== textOf(states[at]))
+        this.broken.add("undone");
+    }
+    for (const each of await ana.rejected()) await each.dismiss();
+  }
+
+  async addInEqualForms() {
+    const { world, ana, bo, id } = this;
+    const field = this.pick(["list", "array", "texts"]);
+    const item = this.item(field, "equal");
+    const forms = [await ana.read(id), await ana.read(id)];
+    for (const read of forms) {
+      const shown = this.style === "object" ? read : copyOf(read);
+      const refusal = await ana.save(shown, { [field]: [...shown[field], item] });
+      if (refusal) await ana.change(id, (job) => job[field].push(item));
+      for (const edit of await ana.rejected())
+        await (isRepeat(edit) ? edit.retry() : edit.dismiss());
+      const next = this.pick(["nothing", "sync", "relaunch"]);
+      this.log.push(`add an equal item to ${field} ${refusal ?? ""}, then ${next}`);
+      await ana[next]?.();
+    }
+    await settle(ana, bo);
+    if (wordsIn(await world.get(1, "jobs", id), "equal").length !== 2) this.broken.add("added");
+    for (const user of [ana, bo]) for (const each of await user.conflicts()) await each.dismiss();
   }
 
   async withdrawInEqualForms() {
@@ -150,8 +201,7 @@ class Story {
       if (refusal) await ana.change(id, (job) => (job.stock -= taken));
       stock -= taken;
       const listed = await ana.rejected();
-      for (const edit of listed)
-        await (edit.code === "maybe_repeated" ? edit.retry() : edit.dismiss());
+      for (const edit of listed) await (isRepeat(edit) ? edit.retry() : edit.dismiss());
       const next = this.pick(["nothing", "sync", "relaunch", "colleague", "erasure"]);
       this.log.push(
         `take ${taken} ${refusal ?? ""} listed ${listed.map(({ code }) => code)}, then ${next}`,

@@ -36,6 +36,12 @@ async function crew(client) {
       await user.change("j", how);
       await settle(ana, bo);
     },
+    /** Checks how many edits are listed as maybe repeated, and dismisses them, since Ana has only one form. */
+    async hasRepeats(count) {
+      const repeats = (await ana.rejected()).filter(({ code }) => code === "maybe_repeated");
+      assert.equal(repeats.length, count);
+      for (const edit of repeats) await edit.dismiss();
+    },
     /** Returns the job, and how many conflicts and listed edits Ana has. */
     async outcome() {
       await settle(ana, bo);
@@ -59,8 +65,8 @@ for (const client of Object.keys(CLIENTS)) {
         await c.save(values);
         if (!isPending) await c.ana.sync();
         await c.ana.relaunch();
-        assert.equal(await c.save(values), "invalid"); // it may be a second form's sum
-        assert.equal(await c.save({ ...values, hours: undefined }), undefined);
+        assert.equal(await c.save(values), undefined);
+        await c.hasRepeats(4); // each may be a second form's
         const [{ list, array, names, hours }, told] = await c.outcome();
         assert.deepEqual(
           [list.length, array.length, names.length, hours, told],
@@ -106,6 +112,7 @@ for (const client of Object.keys(CLIENTS)) {
     await c.writes(c.bo, (job) => job.list.push({ name: "Pump" }));
     await c.ana.relaunch();
     assert.equal(await c.save({ list: parts("Valve", "Seal") }), undefined);
+    await c.hasRepeats(1);
     const [job, told] = await c.outcome();
     assert.deepEqual(
       [namesIn(job.list), told],
@@ -144,6 +151,8 @@ for (const client of Object.keys(CLIENTS)) {
         [pump, corrected],
       ])
         assert.equal(await c.ana.save(shown, { ...shown, [field]: rows }), undefined);
+      // Go's harness passes a new copy each time, and in an array the row has taken the place of another.
+      await c.hasRepeats(client === "Go" && field === "list" ? 1 : 0);
       await c.retry();
       assert.deepEqual(namesIn((await c.outcome())[0][field]), ["Pump", "Valve"]);
     });
@@ -164,6 +173,7 @@ for (const client of Object.keys(CLIENTS)) {
     await c.ana.save(first, second);
     await c.ana.relaunch();
     assert.equal(await c.save(second), undefined);
+    await c.hasRepeats(1);
     const [job, told] = await c.outcome();
     assert.deepEqual([namesIn(job.list), told], [["Valve"], [0, 0]]);
   });
@@ -270,6 +280,7 @@ for (const client of Object.keys(CLIENTS)) {
     await c.ana.relaunch();
     assert.equal((await c.ana.rejected())[0].code, "rule_undecided");
     assert.equal(await c.save(values), undefined);
+    await c.hasRepeats(1);
     await c.ana.sync();
     c.w.publishRules(1);
     await c.w.until(async () => {

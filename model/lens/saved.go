@@ -131,14 +131,47 @@ func (t *Translator) MayChange(op *Op, f *Saved, src Source) bool {
 	return isAt(f.list, f.record.ID)
 }
 
-// LastWrite returns the stamp of the last write to a field, or nil.
+// LastWrite returns the stamp of the last write to a field, or to any entry of a list, or nil.
 func (t *Translator) LastWrite(f *Saved, src Source) *Stamp {
+	if f.list != nil {
+		return f.list.lastWriteIn(f.record.ID, src, nil)
+	}
 	for _, c := range slices.Backward(src.Record(f.record.Table, f.record.ID).Cells) {
 		if t.cellSets(&c, f.slot) {
 			return &c.Stamp
 		}
 	}
 	return nil
+}
+
+func (sh *Shape) lastWriteIn(parent string, src Source, last *Stamp) *Stamp {
+	for id, r := range src.Children(sh.Slot, sh.Link.Slot, parent) {
+		if r.Text(sh.Link.Slot) != parent {
+			continue
+		}
+		for _, c := range r.Cells {
+			if last == nil || c.Position > last.Position {
+				last = &c.Stamp
+			}
+		}
+		for _, list := range sh.Lists {
+			last = list.lastWriteIn(id, src, last)
+		}
+	}
+	return last
+}
+
+// List returns the list and the id of its record, or nil for a field.
+func (f *Saved) List() (list *Shape, parent string) { return f.list, f.record.ID }
+
+// HasHiddenIDs reports whether a field is an array whose items only the record can identify.
+func (f *Saved) HasHiddenIDs() bool {
+	return f.list == nil && f.slot.hasItems && !f.slot.Def.Type.Keyed
+}
+
+// KeepsEqualItems reports whether two equal additions to a field would both stay.
+func (f *Saved) KeepsEqualItems() bool {
+	return f.list != nil || !f.isRow && f.Rule != schema.MergeSet && (f.slot.hasItems || f.Rule == schema.MergeList)
 }
 
 // IsCumulative reports whether to make one change to a field twice may differ from making it once.

@@ -138,12 +138,43 @@ func (d *draft) createEntries(w *wholeList) (ops []entryOp) {
 			equals[content]++
 		}
 		for _, n := range d.arrival(w, id, set) {
+			d.noteID(w, i, n.ID)
 			if n.Position = placed[i]; n.Op != lens.Restore.String() || d.now().Record(w.Slot, n.ID).Text(w.Link.Slot) != w.parent { // a repeated create brings nothing back
 				ops = append(ops, entryOp{n, fmt.Sprint(w.List.Path, ".", i)})
 			}
 		}
 	}
 	return ops
+}
+
+func (d *draft) noteID(w *wholeList, at int, id string) {
+	if key := (lens.Key{Table: w.Slot, ID: w.parent}); d.EntryIDs != nil {
+		if len(d.EntryIDs[key]) != len(w.wanted) {
+			d.EntryIDs[key] = make([]string, len(w.wanted))
+		}
+		d.EntryIDs[key][at] = id
+	}
+}
+
+// WithEntryIDs returns a value that an author has given a list of a record, in which each entry has the id that [Edit] noted for it.
+func WithEntryIDs(ids map[lens.Key][]string, list *lens.Shape, parent string, given any) any {
+	entries, isArray := given.([]any)
+	if noted := ids[lens.Key{Table: list.Slot, ID: parent}]; isArray && !list.List.Scalar && len(noted) == len(entries) {
+		entries = slices.Clone(entries)
+		for i, id := range noted {
+			if fields, ok := entries[i].(map[string]any); ok && id != "" {
+				fields = lens.WithValue(fields, "id", id)
+				for _, inner := range list.Lists {
+					if v, isGiven := lens.LookUp(fields, inner.List.Path); isGiven {
+						fields = lens.WithValue(fields, inner.List.Path, WithEntryIDs(ids, inner, id, v))
+					}
+				}
+				entries[i] = fields
+			}
+		}
+		return entries
+	}
+	return given
 }
 
 func mintID(list *lens.Shape, parent string, index int) string {
@@ -153,6 +184,7 @@ func mintID(list *lens.Shape, parent string, index int) string {
 
 // replace returns the ops for a write of a whole list.
 func (d *draft) replace(w *wholeList) (ops []step) {
+	d.nameCopies(w)
 	seen := d.seenEntries(w)
 	if w.List.Form == schema.AsFirst {
 		ops = d.replaceFirst(w, seen)
@@ -203,6 +235,7 @@ func (d *draft) replace(w *wholeList) (ops []step) {
 			ops = append(ops, step{NamedOp: lens.NamedOp{Op: lens.Create.String(), Collection: w.Name, ID: id, Parent: w.parent, Set: fields}})
 		}
 		n := &ops[len(ops)-1]
+		d.noteID(w, i, n.ID)
 		if n.isGuess = isGuess; was.isListed() || n.Parent != "" {
 			placers[i] = len(ops) - 1
 		}

@@ -42,6 +42,8 @@ type Author struct {
 	Writer uint64
 	// OnlyNew says that a create must never change a row. Its id is then looked for only in the record that it names.
 	OnlyNew bool
+	// EntryIDs, unless it is nil, is given the id that each entry of a whole list has come to have, by the list and its parent.
+	EntryIDs map[lens.Key][]string
 	// Import says that the program is an import, whose write of an array that equals its base is logged although it changes nothing.
 	Import bool
 }

@@ -140,6 +140,29 @@ func (d *draft) copyIfTaken(w *wholeList, id string, fields map[string]any) (str
 	return id, fields
 }
 
+// nameCopies is for a base that is the list as its author last saved it. If that copied another record's entry, it means the copy.
+func (d *draft) nameCopies(w *wholeList) {
+	rename := func(entries []map[string]any, id, to string) {
+		if at := slices.IndexFunc(entries, func(fields map[string]any) bool { return fields["id"] == any(id) }); at >= 0 {
+			entries[at] = lens.WithValue(entries[at], "id", to)
+		}
+	}
+	for _, fields := range w.base {
+		id, copied := text(fields["id"]), ""
+		if r := d.now().Record(w.Slot, id); !r.Exists() || r.Text(w.Link.Slot) == w.parent {
+			continue
+		}
+		for next := mintID(w.Shape, w.parent+"/"+id, 0); d.now().Record(w.Slot, next).Exists(); next = mintID(w.Shape, w.parent+"/"+next, 0) {
+			copied = next
+		}
+		isNamed := func(other map[string]any) bool { return other["id"] == any(copied) }
+		if copied != "" && !slices.ContainsFunc(w.base, isNamed) && !slices.ContainsFunc(w.wanted, isNamed) {
+			rename(w.base, id, copied)
+			rename(w.wanted, id, copied)
+		}
+	}
+}
+
 // arrival returns the ops that put an entry with an id in a list which did not have it.
 func (d *draft) arrival(w *wholeList, id string, fields map[string]any) []step {
 	n := step{NamedOp: lens.NamedOp{Op: lens.Create.String(), Collection: w.Name, Parent: w.parent}}

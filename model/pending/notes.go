@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"fmt"
 	"hash/fnv"
 	"maps"
 	"slices"
@@ -52,8 +53,13 @@ func digestOf(v any) uint32 {
 	return sum.Sum32()
 }
 
+// digestOfForm is of text if a field is so deep that the whole cannot be encoded.
 func digestOfForm(n *lens.NamedOp, values map[string]any) uint32 {
-	return digestOf([]any{n.Collection, n.ID, values})
+	form := []any{n.Collection, n.ID, values}
+	if encoded(form) == "" {
+		return digestOf(fmt.Sprint(form))
+	}
+	return digestOf(form)
 }
 
 func noteField(shown, given, left any) FieldNote {
@@ -95,64 +101,65 @@ func (note FieldNote) given(shown, later, present any) (_ any, ok bool) {
 	return candidates[i], note.Left == digestOf(present) || leeway{mayChangeNew: true}.goesOn(shown, candidates[i], present)
 }
 
-// A lastNote is the latest about one field.
-type lastNote struct {
-	FieldNote
-	// hasGoneOn says that it is of a save from the values that another had saved.
-	hasGoneOn bool
+// A save is a note that is not blank, with its edit.
+type save struct {
+	*Note
+	by *Edit
 }
 
-// notesFrom returns, by path, those of the saves from some values, and of the saves that have gone on from them.
-// It also reports whether a noted save has left a form with those values. Every edit since then has its note too.
-func (p Past) notesFrom(shown uint32) (found map[string]lastNote, isNoted bool) {
-	found, names := map[string]lastNote{}, map[uint32]bool{shown: true}
+func (p Past) saves() (all []save) {
 	for _, e := range p.Edits {
-		for _, note := range e.Notes {
-			switch {
-			case !e.stands() || note.IsBlank:
-			case note.Saved == shown: // a form that has saved its way back to these values has the right to go on from them
-				found, names, isNoted = map[string]lastNote{}, map[uint32]bool{shown: true}, true
-			case names[note.From]:
-				names[note.Saved] = true
-				for path, field := range note.Fields {
-					found[path] = lastNote{field, note.From != shown}
-				}
+		for i := range e.Notes {
+			if !e.Notes[i].IsBlank {
+				all = append(all, save{&e.Notes[i], e})
 			}
 		}
 	}
-	return found, isNoted
+	return all
 }
 
-// since leaves out the edits that had been seen at an opening.
-func (p Past) since(o lower.Opening) Past {
-	p.Edits = slices.DeleteFunc(slices.Clone(p.Edits), func(e *Edit) bool {
-		if v := e.Verdict; v != nil && v.At.Position > 0 && v.At.Epoch == o.Cursor.Epoch && v.At.Position <= o.Cursor.Position {
-			return true
-		}
-		return slices.ContainsFunc(o.Mine, func(n lens.Numbered) bool { return n.Writer == e.Writer && n.Seq >= e.Seq })
-	})
-	return p
-}
-
-// heldNotesFrom returns, by path, the last note of the saves from some values that are held.
-func (p Past) heldNotesFrom(shown uint32) map[string]FieldNote {
-	found := map[string]FieldNote{}
-	for _, e := range p.Edits {
-		for _, note := range e.Notes {
-			if e.isHeld() && !note.IsBlank && note.From == shown {
-				maps.Copy(found, note.Fields)
-			}
+// savesFrom returns the saves from some values, and those that have gone on from them, even from one that was rejected.
+func savesFrom(all []save, shown uint32) (found []save) {
+	names := map[uint32]bool{shown: true}
+	for _, s := range all {
+		if s.Saved == shown && s.by.stands() { // a form that has saved its way back to these values has the right to go on from them
+			found, names = nil, map[uint32]bool{shown: true}
+		} else if names[s.From] {
+			found, names[s.Saved] = append(found, s), true
 		}
 	}
 	return found
 }
 
+// changing returns the saves that have changed a field, and that stand or are held. They are whole unless they may rest on one
+// that has had no effect.
+func changing(saves []save, path string) (counted []save, isWhole bool) {
+	isMade := map[uint32]bool{} // a retry has the same note
+	for _, s := range saves {
+		if _, ok := s.Fields[path]; ok && (s.by.stands() || s.by.isHeld()) {
+			counted, isMade[s.Saved] = append(counted, s), true
+		} else if ok && !isMade[s.Saved] {
+			isMade[s.Saved] = false
+		}
+	}
+	return counted, !slices.Contains(slices.Collect(maps.Values(isMade)), false)
+}
+
+func (e *Edit) wasSeenAt(o lower.Opening) bool {
+	if v := e.Verdict; v != nil && v.At.Position > 0 && v.At.Epoch == o.Cursor.Epoch && v.At.Position <= o.Cursor.Position {
+		return true
+	}
+	return slices.ContainsFunc(o.Mine, func(n lens.Numbered) bool { return n.Writer == e.Writer && n.Seq >= e.Seq })
+}
+
 // forgottenAt returns the writers of the saves that may have changed a field, and that no note describes.
-func (p Past) forgottenAt(id, path string) map[uint64]bool {
+// A form that an upgrade has converted no longer has the digest that an earlier version noted.
+func (p Past) forgottenAt(version uint32, id, path string) map[uint64]bool {
 	writers := map[uint64]bool{}
 	maps.Copy(writers, p.Forgotten)
 	for _, e := range p.Edits {
-		if e.stands() && e.hasBlankNoteOf(id, path) {
+		isConverted := e.Version != version && slices.ContainsFunc(e.Notes, func(note Note) bool { return note.ID == id })
+		if e.stands() && (isConverted || e.hasBlankNoteOf(id, path)) {
 			writers[e.Writer] = true
 		}
 	}
@@ -163,6 +170,13 @@ func (e *Edit) hasBlankNoteOf(id, path string) bool {
 	return slices.ContainsFunc(e.Notes, func(note Note) bool {
 		_, isNamed := note.Fields[path]
 		return isNamed && note.IsBlank && note.ID == id
+	})
+}
+
+// GoesOnFrom reports whether an edit saves a form from the values that another has saved.
+func (e *Edit) GoesOnFrom(other *Edit) bool {
+	return slices.ContainsFunc(e.Notes, func(later Note) bool {
+		return !later.IsBlank && slices.ContainsFunc(other.Notes, func(note Note) bool { return note.Saved == later.From })
 	})
 }
 

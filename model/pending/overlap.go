@@ -15,6 +15,8 @@ import (
 type leeway struct {
 	// mayChange lets it replace any value that was saved, and mayChangeNew those in an item that was added.
 	mayChange, mayChangeNew bool
+	// isOther says that the later value may be a second form's, so an item that has more than an added one is another.
+	isOther bool
 }
 
 // goesOn reports whether a later value keeps all that a saved one has changed. It may wrongly say no, and must never wrongly say yes.
@@ -64,7 +66,7 @@ func (how leeway) itemsGoOn(was, saved, later []any) bool {
 		inBoth = append(inBoth, i)
 	}
 	added, fresh := unpaired(saved, inSaved), unpaired(later, inLater)
-	for i, at := range pair(added, fresh) {
+	for i, at := range how.pair(added, fresh) {
 		if at < 0 || !how.mayChangeNew && !isPartOf(added[i], fresh[at]) {
 			return false
 		}
@@ -76,9 +78,9 @@ func (how leeway) itemsGoOn(was, saved, later []any) bool {
 }
 
 // addsAgain reports whether a later value adds, at any depth, an item that a saved one has added.
-func addsAgain(shown, saved, later any) bool {
+func (how leeway) addsAgain(shown, saved, later any) bool {
 	added := func(v any) []any { return unpaired(itemsIn(v), pair(itemsIn(shown), itemsIn(v))) }
-	return slices.ContainsFunc(pair(added(saved), added(later)), func(at int) bool { return at >= 0 })
+	return slices.ContainsFunc(how.pair(added(saved), added(later)), func(at int) bool { return at >= 0 })
 }
 
 func itemsIn(v any) []any {
@@ -131,12 +133,14 @@ func addedIDs(shown, present any) (added []string) {
 }
 
 // pair returns the index that each item has among some others, or -1. They pair by id, or else by value, and never by a guess.
-func pair(items, others []any) []int {
+func pair(items, others []any) []int { return leeway{}.pair(items, others) }
+
+func (how leeway) pair(items, others []any) []int {
 	found, free := slices.Repeat([]int{-1}, len(items)), make([]int, len(others))
 	for i := range free {
 		free[i] = i
 	}
-	for _, agree := range []func(a, b any) bool{isSame, isAlike} {
+	for _, agree := range []func(a, b any) bool{isSame, how.isAlike} {
 		for at, item := range items {
 			if found[at] >= 0 {
 				continue
@@ -159,11 +163,11 @@ func unpaired(items []any, paired []int) (rest []any) {
 	return rest
 }
 
-func isAlike(a, b any) bool {
+func (how leeway) isAlike(a, b any) bool {
 	if idOf(a) != "" && idOf(b) != "" {
 		return idOf(a) == idOf(b)
 	}
-	return isPartOf(a, b) || isPartOf(b, a)
+	return isPartOf(b, a) || !how.isOther && isPartOf(a, b)
 }
 
 // isPartOf allows for a form's item that lacks its id and its defaults.

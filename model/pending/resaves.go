@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -23,29 +21,17 @@ import (
 //	has other changes, and none of that    its own changes         all else in which the record differs from it
 //	has other changes, and part of that    nothing: the call fails
 //
-// A change to a sum that is left out as a repeat is withheld too, unless a save of the very same form has made it.
+// Whatever is left out as a repeat is withheld too, if a second form would lose by that and this one is not known to have saved it.
 // Lowering never hears of an earlier save. It is given the Base that this file chooses.
 
 const savedBefore = "a save from this Base has changed the record, so pass the values that were saved in its place"
 
-const maybeRepeated = "a save from an equal Base has made the same change to a sum, so retry this only if it came from another form"
+const maybeRepeated = "a save from an equal Base has made the same change, so retry this only if it came from another form"
 
 var (
 	errSavedBefore = &lens.Error{Code: lens.Invalid, Reason: savedBefore}
 	errHeldBefore  = &lens.Error{Code: lens.Invalid, Reason: "an earlier change to this field is held, and this may repeat it, so read the record again"}
 )
-
-// recentSaves is how many of its forms' saves a space remembers in full.
-const recentSaves = 256
-
-// A remembered is a save of this launch.
-type remembered struct {
-	form formID
-	from uint32
-	// changed has the values of its noted fields, until an erasure.
-	changed map[string]value.Raw
-	by      *Edit
-}
 
 // A form is a named op with a Base, while it is being saved.
 type form struct {
@@ -67,6 +53,10 @@ type earlier struct {
 	// isOwn says that the value is the form's. If that is not known, the present one stands in, which may have colleagues' work too.
 	// isAsLeft says that none of that has come since.
 	isOwn, isAsLeft bool
+	// mine is what this very form is known to have saved there, or "".
+	mine value.Raw
+	// isGone says that somebody has since replaced what it saved.
+	isGone bool
 }
 
 // A doubt is about a field of which a part may have to be withheld.
@@ -74,8 +64,8 @@ type doubt struct {
 	lens.Saved
 	// takesBack says that the save has no change but part of the earlier one.
 	takesBack bool
-	// repeated is set if the save is taken to repeat some changes to sums. It is the value of the Base with only those.
-	repeated any
+	// repeated is set if the save is taken to repeat some changes. It is the value of the Base with only those.
+	repeated value.Raw
 }
 
 // judge returns an op as a form. Any op but an update with a Base has no fields.
@@ -87,13 +77,11 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 	if last := s.lastViewOfDeparted(version, lens.Name{Collection: n.Collection, ID: n.ID}); last != nil {
 		f.shown = last
 	}
+	f.from, f.fields = digestOfForm(&n, n.Base), s.device.t.SavedBy(version, &n, f.shown)
 	present, _ := s.device.t.Get(version, n.Collection, n.ID, f.shown)
 	if present == nil {
-		return f, nil
-	}
-	f.from, f.fields = digestOfForm(&n, n.Base), s.device.t.SavedBy(version, &n, f.shown)
-	own, hasSaved := f.lastValues()
-	if err := f.findEarlier(present, own, hasSaved); err != nil {
+		return f, f.checkUnseen()
+	} else if err := f.findEarlier(present); err != nil {
 		return nil, err
 	}
 	for _, field := range f.fields {
@@ -101,7 +89,7 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 		if !ok || field.Base == "" || field.Value == "" {
 			continue
 		}
-		was, is, how := field.Base.Decode(), field.Value.Decode(), leeway{before.isOwn && !field.Merges, before.isOwn || before.isAsLeft}
+		was, is, how := field.Base.Decode(), field.Value.Decode(), leeway{before.isOwn && !field.Merges, before.isOwn || before.isAsLeft, before.mine == ""}
 		now := lens.ValueAt(present, field.Path)
 		keepsAll := isCopyOf(is, now) || how.goesOn(was, before.saved, is) || field.Rule == schema.MergeText && typesOn(was, before.saved, is)
 		switch {
@@ -110,13 +98,13 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 		case keepsAll && f.mayTakeColleaguesItem(&field):
 			return nil, errSavedBefore
 		case isCopyOf(is, now):
-			f.rebase(field, is, own)
+			f.rebase(field, is)
 		case keepsAll:
-			f.rebase(field, before.saved, own)
+			f.rebase(field, before.saved)
 		case leeway{}.goesOn(was, is, before.saved):
-			f.rebase(field, is, own)
+			f.rebase(field, is)
 			f.doubts = append(f.doubts, doubt{Saved: field, takesBack: true})
-		case addsAgain(was, before.saved, is):
+		case how.addsAgain(was, before.saved, is):
 			return nil, errSavedBefore
 		default:
 			f.doubts = append(f.doubts, doubt{Saved: field})
@@ -125,22 +113,33 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 	return f, nil
 }
 
-// rebase has a field compared with another base. own has what the very same form has saved.
-func (f *form) rebase(field lens.Saved, base any, own map[string]value.Raw) {
+// rebase has a field compared with another base. The changes that this leaves unmade are in doubt if they may be a second form's own.
+func (f *form) rebase(field lens.Saved, base any) {
 	f.judged.Base = lens.WithValue(f.judged.Base, field.Path, base)
-	if !field.Merges {
+	before := f.earlier[field.Path]
+	mine := cmp.Or(before.mine, field.Base)
+	if mine == field.Value {
 		return
 	}
-	saved := cmp.Or(own[field.Path], field.Base).Decode()
-	if repeated, ok := f.device.t.WithRepeatedSums(f.version, &field, saved, encoded(base).Decode()); ok {
-		f.doubts = append(f.doubts, doubt{Saved: field, repeated: repeated})
+	v := repeat{field.Base.Decode(), mine.Decode(), encoded(base).Decode(), field.Value.Decode()}
+	again := v.shown
+	if withSums, ok := f.device.t.WithRepeatedSums(f.version, &field, v.own, v.base); ok {
+		again = withSums
+	}
+	if before.isGone && isSame(base, v.later) {
+		again = v.later
+	} else if field.KeepsEqualItems() {
+		again = v.withItems(again)
+	}
+	if encoded(again) != field.Base {
+		f.doubts = append(f.doubts, doubt{Saved: field, repeated: encoded(again)})
 	}
 }
 
 // mayTakeColleaguesItem reports whether a new item of the form equals one that the record has gained, and that may not be its own.
 func (f *form) mayTakeColleaguesItem(field *lens.Saved) bool {
 	before, was := f.earlier[field.Path], field.Base.Decode()
-	return !before.isOwn && !before.isAsLeft && addsAgain(was, before.saved, field.Value.Decode()) &&
+	return !before.isOwn && !before.isAsLeft && leeway{}.addsAgain(was, before.saved, field.Value.Decode()) &&
 		f.device.t.MayHoldAdditionOfOthers(f.device.Author, field, addedIDs(was, before.saved), f.shown)
 }
 
@@ -151,7 +150,7 @@ func (f *form) wouldCountTwice(field *lens.Saved, left any) bool {
 	}
 	was, is := field.Base.Decode(), field.Value.Decode()
 	_, changesSum := f.device.t.WithRepeatedSums(f.version, field, was, is)
-	return changesSum || field.Rule == schema.MergeText || addsAgain(was, left, is)
+	return changesSum || field.Rule == schema.MergeText || leeway{}.addsAgain(was, left, is)
 }
 
 // isEqualByChance reports whether a sum already has a form's new figure, but not because the form has saved that.
@@ -166,127 +165,6 @@ func (f *form) isEqualByChance(field *lens.Saved, present any) bool {
 	return last != nil && last.Author != f.device.Author
 }
 
-// lastShown returns when this launch last found the record at the values of the Base. The saves before that have been undone,
-// and the form may have been opened since.
-func (f *form) lastShown() lower.Opening {
-	for _, v := range slices.Backward(f.views.of(lens.Name{Collection: f.op.Collection, ID: f.op.ID})) {
-		if !v.isSaved && f.agrees(f.version, &f.op, v) {
-			return v.opened.Opening
-		}
-	}
-	return lower.Opening{}
-}
-
-func (f *form) findEarlier(present map[string]any, last map[string]value.Raw, hasSaved bool) error {
-	// A remembered save counts even if it no longer shows, since it may be held, or a colleague may have undone it.
-	var stale []lens.Saved
-	for _, field := range f.fields {
-		now := lens.ValueAt(present, field.Path)
-		if saved, ok := last[field.Path]; ok {
-			f.setOwn(field, saved.Decode(), now)
-		}
-		if !isCopyOf(field.Base.Decode(), now) {
-			stale = append(stale, field)
-		}
-	}
-	isFirstSave := !hasSaved && f.hasHandedOut(f.version, &f.op)
-	if isFirstSave || f.device.Past == nil || len(stale) == 0 && f.isFromSavedValues() {
-		return nil
-	}
-	past := f.device.Past()
-	if err := f.findHeld(past, present); err != nil {
-		return err
-	}
-	notes, isNoted := past.since(f.lastShown()).notesFrom(f.from)
-	isKnown := isNoted || f.isLatestShown()
-	mayBeForgotten := func(field *lens.Saved) bool {
-		if isKnown {
-			return false
-		} else if past.LacksWriters && f.wouldCountTwice(field, lens.ValueAt(present, field.Path)) {
-			return true
-		}
-		added := addedIDs(field.Base.Decode(), lens.ValueAt(present, field.Path))
-		return f.device.t.MayHoldWorkOf(past.forgottenAt(f.op.ID, field.Path), field, added, f.shown)
-	}
-	for _, field := range stale {
-		note, hasNote := notes[field.Path]
-		if _, isFound := f.earlier[field.Path]; isFound && !note.hasGoneOn {
-			continue
-		}
-		now := lens.ValueAt(present, field.Path)
-		if saved, ok := note.given(field.Base.Decode(), field.Value.Decode(), now); ok && hasNote {
-			f.setOwn(field, saved, now)
-		} else if hasNote || mayBeForgotten(&field) {
-			f.earlier[field.Path] = earlier{saved: now, isAsLeft: hasNote && note.Left == digestOf(now)}
-		}
-	}
-	return nil
-}
-
-// findHeld counts a held save only where this one goes on from it, since the form may have been opened after it had left the screen.
-// If the note is missing, a change that might repeat the held one is refused.
-func (f *form) findHeld(past Past, present map[string]any) error {
-	held := past.heldNotesFrom(f.from)
-	for _, field := range f.fields {
-		note, isHeld := held[field.Path]
-		if _, isFound := f.earlier[field.Path]; isFound {
-			continue
-		}
-		if isHeld {
-			if saved, ok := note.given(field.Base.Decode(), field.Value.Decode(), field.Value.Decode()); ok {
-				f.setOwn(field, saved, lens.ValueAt(present, field.Path))
-				continue
-			}
-		}
-		if f.mayBeHeld(past, &field) && f.wouldCountTwice(&field, field.Value.Decode()) {
-			return errHeldBefore
-		}
-	}
-	return nil
-}
-
-// mayBeHeld reports whether a held save whose note is missing may have changed a field.
-func (f *form) mayBeHeld(past Past, field *lens.Saved) bool {
-	isBlank := func(e *Edit) bool { return e.isHeld() && e.hasBlankNoteOf(f.op.ID, field.Path) }
-	mayChange := func(op lens.Op) bool { return f.device.t.MayChange(&op, field, f.shown) }
-	return slices.ContainsFunc(past.Edits, isBlank) ||
-		slices.ContainsFunc(past.Unnoted, func(e *Edit) bool { return e.isHeld() && slices.ContainsFunc(e.Ops, mayChange) })
-}
-
-// isFromSavedValues reports whether the Base is what a save of this launch has left, and is used for the first time.
-func (f *form) isFromSavedValues() bool {
-	v := f.recall(f.version, &f.op)
-	return v != nil && v.isSaved && f.isLatestShown()
-}
-
-func (f *form) setOwn(field lens.Saved, saved, present any) {
-	if addsAgain(saved, present, field.Value.Decode()) { // an item stays whose removal was only withheld
-		f.earlier[field.Path] = earlier{saved: present}
-	} else {
-		f.earlier[field.Path] = earlier{saved: saved, isOwn: true}
-	}
-}
-
-// lastValues returns, by path, what the saves of the very same form from its Base have last given the fields that they changed.
-func (f *form) lastValues() (last map[string]value.Raw, hasSaved bool) {
-	last = map[string]value.Raw{}
-	for _, r := range f.saved {
-		if r.from == f.from && r.form == formOf(&f.op) && (r.by.stands() || r.by.isHeld()) {
-			hasSaved = true
-			maps.Copy(last, r.changed)
-		}
-	}
-	if isShared(f.op.View) { // they may have been another's
-		clear(last)
-	}
-	return last, hasSaved
-}
-
-// isLatestShown reports whether this launch has shown or saved the Base, and has saved nothing from it.
-func (f *form) isLatestShown() bool {
-	return f.recall(f.version, &f.op) != nil && !slices.ContainsFunc(f.saved, func(r remembered) bool { return r.from == f.from })
-}
-
 // overlaps reports whether two saves from the same values both change a field whose changes would both stay.
 func (f *form) overlaps(other *form) bool {
 	return f.from == other.from && slices.ContainsFunc(f.fields, func(a lens.Saved) bool {
@@ -297,7 +175,7 @@ func (f *form) overlaps(other *form) bool {
 
 // addsAnew reports whether the save is written whole, beside an earlier one.
 func (f *form) addsAnew() bool {
-	return slices.ContainsFunc(f.doubts, func(d doubt) bool { return !d.takesBack && d.repeated == nil })
+	return slices.ContainsFunc(f.doubts, func(d doubt) bool { return !d.takesBack && d.repeated == "" })
 }
 
 // withhold gives an edit, which has its ops, those that its forms may have meant as well.
@@ -313,15 +191,14 @@ func (s *Space) withhold(e *Edit, forms []*form) error {
 			switch {
 			case err != nil:
 				return err
+			case trial.writes() && d.repeated == "" && !e.writes(): // it would be called applied, and leave the record as it was
+				return errSavedBefore
 			case trial.writes():
 				e.Withheld = append(e.Withheld, trial)
-			case d.ShowsWhole && !d.takesBack:
+			case d.ShowsWhole && !d.takesBack && d.repeated == "":
 				return errSavedBefore
 			}
 		}
-	}
-	if len(e.Withheld) > 0 && !e.writes() { // there is no edit beside which to list them
-		return errSavedBefore
 	}
 	return nil
 }
@@ -331,8 +208,8 @@ func (f *form) rest(e *Edit, d doubt) (*Edit, error) {
 	n := lens.NamedOp{Op: f.op.Op, Collection: f.op.Collection, ID: f.op.ID, Set: map[string]any{d.Path: d.Value.Decode()}}
 	var view *View
 	verdict := wire.Verdict{Code: lens.Invalid, Reason: savedBefore}
-	if d.repeated != nil {
-		n.Set[d.Path], n.Base = d.repeated, f.op.Base
+	if d.repeated != "" {
+		n.Set[d.Path], n.Base = d.repeated.Decode(), f.op.Base
 		verdict = wire.Verdict{Code: lens.MaybeRepeated, Reason: maybeRepeated}
 	} else if d.takesBack {
 		n.Base = map[string]any{d.Path: f.earlier[d.Path].saved}
@@ -349,10 +226,10 @@ func (f *form) rest(e *Edit, d doubt) (*Edit, error) {
 	writer := fnv.New64a()
 	fmt.Fprint(writer, e.Writer, e.Seq, len(e.Withheld))
 	trial := &Edit{Writer: 1 + writer.Sum64()%value.MaxSafeInt, Seq: 1, Version: e.Version, Time: e.Time}
-	if d.Rule == schema.MergeText && !d.takesBack { // it shows as it was written, but the server will merge it with the earlier save's
+	if d.Rule == schema.MergeText && !d.takesBack && d.repeated == "" { // it shows as it was written, but the server will merge it with the earlier save's
 		trial.Space, trial.Ops = f.name, []lens.Op{d.Replacement()}
 		saving{f.Space, map[lens.Key]sight{}}.complete(queued{trial, 0}, view)
-	} else if _, err := f.lower(trial, []lens.NamedOp{n}, []*View{view}); err != nil {
+	} else if _, err := f.lower(trial, []lens.NamedOp{n}, []*View{view}, nil); err != nil {
 		return nil, err
 	}
 	for i := range trial.Ops {
@@ -377,15 +254,15 @@ func (f *form) note(e *Edit, made []queued) {
 	t, shown := f.device.t, lens.Overlay{Under: f.shown, Top: lens.NewState(f.device.t)}
 	f.device.layNew(shown, made...)
 	left, _ := t.Get(f.version, f.op.Collection, f.op.ID, shown)
-	note, saved := Note{ID: f.op.ID, From: f.from, Fields: map[string]FieldNote{}}, f.op.Base
-	r := remembered{formOf(&f.op), f.from, map[string]value.Raw{}, e}
+	note, saved, values := Note{ID: f.op.ID, From: f.from, Fields: map[string]FieldNote{}}, f.op.Base, map[string]value.Raw{}
 	for _, field := range f.fields {
 		saved = lens.WithValue(saved, field.Path, field.Value.Decode())
 		if _, wasChanged := f.earlier[field.Path]; wasChanged || field.Value != field.Base {
-			r.changed[field.Path] = field.Value
+			values[field.Path] = field.Value
 			note.Fields[field.Path] = noteField(field.Base.Decode(), field.Value.Decode(), lens.ValueAt(left, field.Path))
 		}
 	}
 	note.Saved = digestOfForm(&f.op, saved)
-	e.Notes, f.saved = append(e.Notes, note), append(f.saved[max(0, len(f.saved)+1-recentSaves):], r)
+	e.Notes = append(e.Notes, note)
+	f.saved = append(f.saved[max(0, len(f.saved)+1-recentSaves):], remembered{formOf(&f.op), note.From, note.Saved, values, e})
 }

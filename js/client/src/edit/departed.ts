@@ -6,13 +6,17 @@ import { makeCell, missingRecord, NOBODY } from "../lens/index.js";
 import type { Shape, SlotValue, Value, View } from "../lens/index.js";
 import type { Basis } from "../replica/sight.js";
 import type { SpaceView } from "../view/space-view.js";
+import { digestOf, valuesFrom } from "./notes.js";
 
-/** Calls `save` with the record of a form on show, if the app has lately been given it. An erasure makes the view forget those that have gone. */
+/** Calls `save` with the record of a form on show, if the app has lately been given it, or still has the very object. */
 export function withDeparted(view: SpaceView, shape: Shape, shown: Plain, save: () => void): void {
   view.refresh();
   const id = shown.id as string;
   const isGone = !shape.sources && !view.record(shape.slot, id).born;
-  const last = isGone && view.given(shape.name, id)[0];
+  // The object that a form was given is not the last that the app has had, once it has been saved from.
+  const asOpened = () =>
+    valuesFrom(view, shown, digestOf(shown)) ? undefined : view.recall.of(shown);
+  const last = isGone && (view.given(shape.name, id)[0] ?? asOpened());
   if (!last || (last.basis as Basis).create) return save();
   const undo: (() => void)[] = [];
   const bringBack = (table: Shape, record: View, links: SlotValue[]) => {

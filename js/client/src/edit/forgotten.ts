@@ -1,5 +1,5 @@
 // A save may have no note. Release 0.3 made none, and they go with the history when that is trimmed or makes room. An erasure leaves of
-// each only its paths. But a record lists its writers, so a field that has changed counts as saved before if such a save's writer may
+// each only its paths, and a form that an upgrade has converted no longer has its digest. But a record lists its writers, so a field that has changed counts as saved before if such a save's writer may
 // have changed it.
 
 import { valueAt, type Plain } from "../base/data.js";
@@ -34,12 +34,15 @@ export function forgottenSaves(
   if (!isItem && isLatestShown(view, stored, root.id, { ...shown, id: root.id }))
     return () => false;
   const unnoted = unnotedWriters(view, noted);
-  const blanked = noted.filter(({ note, stands }) => stands && note.id === id && !note.from);
+  const saves = noted.filter(({ note, stands }) => stands && note.id === id);
 
   return (keys, isHarmful) => {
     if (view.rows.all(WRITERS).size >= MAX_WRITERS && isHarmful()) return true;
     const path = keys.join(".");
-    const others = blanked.filter(({ note }) => note.fields!.some(([each]) => each === path));
+    const others = saves.filter(
+      ({ note, ...edit }) =>
+        edit.version !== version || (!note.from && note.fields!.some(([each]) => each === path)),
+    );
     const writers = new Set([...unnoted, ...others.map(({ writer }) => writer)]);
     const isTheirs = (cell?: Cell) => !!cell && writers.has(cell.stamp.op.writer);
     const haveWritten = ({ table, id }: Key) => {

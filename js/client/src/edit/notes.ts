@@ -5,9 +5,11 @@ import { entry, sharedEnds, type Plain } from "../base/data.js";
 import { hashText } from "../base/hash.js";
 import { rowsOf, type Shape, type View } from "../lens/index.js";
 import { keptNotes, type NotedEdit } from "../store/history.js";
-import { REJECTED, SPACES, type FieldNote, type SaveNote } from "../store/layout.js";
+import { QUEUE, REJECTED, SPACES } from "../store/layout.js";
+import type { FieldNote, SaveNote, WrittenEdit } from "../store/layout.js";
 import { isHold, isOwn } from "../store/queue.js";
-import { openingOf } from "../view/opening.js";
+import type { Rows } from "../store/rows.js";
+import { openingOf, UNDATED } from "../view/opening.js";
 import type { SpaceView } from "../view/space-view.js";
 import { mayBeCopyOf } from "./copies.js";
 import { goesOn, itemsOf } from "./overlap.js";
@@ -17,6 +19,9 @@ import { storedAs } from "./stored-field.js";
 const MAX_DEPTH = 40;
 /** A note names at most so many items of one field. */
 const MAX_ITEMS = 32;
+
+/** So many of a form's latest saves keep their values. */
+const MAX_VALUES = 8;
 
 const digests = new WeakMap<object, string>();
 
@@ -67,62 +72,95 @@ export function givenBy(
   return stands ? given : undefined;
 }
 
-/** Returns the user's edits that have notes and that the device still keeps, oldest first. */
-export function notedEdits({ rows, replica }: SpaceView): NotedEdit[] {
-  const decided = [...rows.all(SPACES).keys()].flatMap((space) => keptNotes(rows, space));
-  const reapplied = [...rows.all(REJECTED).values()].flatMap((edit) =>
-    edit.ops.flatMap(({ note }) => (edit.reapplied && note ? { ...edit, note, stands: true } : [])),
-  );
-  const pending = [...replica.pending.all()]
-    .filter(({ op }) => op.note)
-    .sort((a, b) => a.stamp.position - b.stamp.position)
-    .map(({ layer, op }) => ({ ...layer, user: replica.user, note: op.note!, stands: true }));
-  return [...decided, ...reapplied, ...pending].filter((edit) => isOwn(edit, replica.user));
+/**
+ * The digests of what a form has saved from one object, with the values of the latest. Only the notes say what has become of those
+ * saves. `from` is of the object, which the app may change.
+ */
+type SavedValues = Map<string, Plain | undefined> & { from?: string; rows: Rows };
+
+const savedValues = new WeakMap<object, SavedValues>();
+
+export function valuesFrom({ rows }: SpaceView, shown: Plain, from?: string) {
+  const saved = savedValues.get(shown);
+  return saved?.rows === rows && saved.from === from ? saved : undefined;
 }
 
-/**
- * Leaves out the edits after which this launch has found a record back at some values. Those edits have been undone, and a form that
- * shows the values may have been opened since.
- */
-export function sinceShown(view: SpaceView, shape: Shape, shown: Plain, edits: NotedEdit[]) {
+export function keepValues(view: SpaceView, shown: Plain, note: SaveNote, values: Plain): void {
+  const { from, saved } = note;
+  const all = valuesFrom(view, shown, from) ?? Object.assign(new Map(), { from, rows: view.rows });
+  all.delete(saved!);
+  savedValues.set(shown, all.set(saved!, values));
+  if (all.size > MAX_VALUES) all.set([...all.keys()].at(-MAX_VALUES - 1)!, undefined);
+}
+
+/** Returns the user's edits that have notes and that the device still keeps, in the order in which they were made. */
+export function notedEdits({ rows, replica }: SpaceView): NotedEdit[] {
+  const notesOf = (key: string, edit: WrittenEdit, state: { stands: boolean; isHeld?: boolean }) =>
+    edit.ops.flatMap(({ note }) => (note ? { ...edit, key, note, ...state } : []));
+  const stored = [
+    ...[...rows.all(SPACES).keys()].flatMap((space) => keptNotes(rows, space)),
+    ...[...rows.all(REJECTED)].flatMap(([key, edit]) =>
+      notesOf(key, edit, { stands: !!edit.reapplied, isHeld: isHold(edit) }),
+    ),
+    ...[...rows.all(QUEUE)].flatMap(([key, edit]) =>
+      notesOf(key, edit, { stands: !!edit.applied || !(edit.quiet || edit.aside) }),
+    ),
+  ];
+  const unsaved = [...replica.pending.all()]
+    .filter(({ op, layer }) => op.note && !layer.key)
+    .sort((a, b) => a.stamp.position - b.stamp.position)
+    .map(({ layer, op }) => ({
+      ...layer,
+      key: "",
+      user: replica.user,
+      note: op.note!,
+      stands: true,
+    }));
+  return [...stored.sort((a, b) => +a.key - +b.key), ...unsaved].filter((edit) =>
+    isOwn(edit, replica.user),
+  );
+}
+
+/** Returns a test of whether this launch has found a record back at some values after an edit. A form may have been opened on them since. */
+export function wasUndone(view: SpaceView, shape: Shape, shown: Plain) {
   const { stored, root, isItem } = storedAs(view, shape, shown.id as string);
   const fits = (document: View) =>
     isItem
       ? rowsOf(stored, root.id, document).some((row) => mayBeCopyOf(shape, shown, row.view.fields))
       : mayBeCopyOf(stored, { ...shown, id: root.id }, document.fields);
   const latest = view.given(stored.name, root.id).find((each) => !("save" in each) && fits(each));
-  if (!latest) return edits;
-  const { cursor, mine } = openingOf(latest);
-  const wasSeen = ({ writer, seq, at }: NotedEdit) =>
+  const { cursor, mine } = latest ? openingOf(latest) : UNDATED;
+  return ({ writer, seq, at }: NotedEdit): boolean =>
     mine.some((each) => each.writer === writer && each.seq >= seq) ||
     (!!at && at.epoch === cursor?.epoch && at.position <= cursor.position);
-  return edits.filter((edit) => !wasSeen(edit));
 }
 
 export const heldEdits = ({ rows, replica }: SpaceView) =>
   rows.filtered(REJECTED, isHold).flatMap(([, edit]) => (isOwn(edit, replica.user) ? edit : []));
 
-/** Returns, by path, the last note of the saves from some values that are held. They do not show, and the server may yet apply them. */
-export function heldNotesFrom(view: SpaceView, shown: string) {
-  const notes = heldEdits(view).flatMap(({ ops }) => ops.flatMap(({ note }) => note ?? []));
-  const fields = notes.flatMap((note) => (note.from === shown ? note.fields! : []));
-  return new Map(fields.map(([path, field]) => [path, field!]));
-}
-
-/** Returns, by path, the last note of the saves from some values, and of those that have gone on from them. */
-export function notesFrom(edits: NotedEdit[], shown: string): Map<string, [FieldNote, SaveNote]> {
-  const found = new Map<string, [FieldNote, SaveNote]>();
-  let names = new Set([shown]);
-  for (const { note, stands } of edits) {
-    if (!stands || !note.from) continue;
+/**
+ * Finds the saves from some values, and those that have gone on from them, even from one that was rejected. For a path, it returns
+ * those that have changed it and that stand or are held, oldest first. They are whole unless they may rest on one that has had no effect.
+ */
+export function savesFrom(edits: NotedEdit[], shown: string) {
+  let [saves, names] = [[] as NotedEdit[], new Set([shown])];
+  for (const edit of edits) {
+    const { note, stands } = edit;
     // A form that has saved its way back to these values has the right to go on from them.
-    if (note.saved === shown) {
-      found.clear();
-      names = new Set([shown]);
-    } else if (names.has(note.from)) {
+    if (stands && note.saved === shown) [saves, names] = [[], new Set([shown])];
+    else if (note.from && names.has(note.from)) {
       names.add(note.saved!);
-      for (const [path, field] of note.fields!) found.set(path, [field!, note]);
+      saves.push(edit);
     }
   }
-  return found;
+  return (path: string) => {
+    const all = saves.flatMap((edit) =>
+      edit.note.fields!.flatMap(([each, field]) =>
+        each === path ? { ...edit, field: field! } : [],
+      ),
+    );
+    const counted = all.filter(({ stands, isHeld }) => stands || isHeld);
+    const made = new Set(counted.map(({ note }) => note.saved)); // a retry has the same note
+    return { counted, isWhole: all.every(({ note }) => made.has(note.saved)) };
+  };
 }

@@ -7,6 +7,8 @@ interface Leeway {
   mayChange?: boolean;
   /** So it may in an item that the saved value has added. */
   mayChangeNew: boolean;
+  /** The later value may be a second form's, so an item that has more than an added one is another. */
+  isOther?: boolean;
 }
 
 /** Reports whether a later value keeps all that a saved one has changed. It may wrongly say no, and must never wrongly say yes. */
@@ -36,7 +38,7 @@ export function goesOn(shown: unknown, saved: unknown, later: unknown, how: Leew
         inLater[i] < 0 ||
         (inSaved[i] >= 0 && goesOn(item, saved[inSaved[i]], later[inLater[i]], how)),
     ) &&
-    pair(added, fresh).every(
+    pair(added, fresh, how.isOther).every(
       (at, i) => at >= 0 && (how.mayChangeNew || isPartOf(added[i], fresh[at])),
     ) &&
     [order([...was.keys()]), order(inLater)].includes(order(inSaved))
@@ -44,7 +46,12 @@ export function goesOn(shown: unknown, saved: unknown, later: unknown, how: Leew
 }
 
 /** Reports whether a later value adds, at any depth, an item that a saved one has added. */
-export function addsAgain(shown: unknown, saved: unknown, later: unknown): boolean {
+export function addsAgain(
+  shown: unknown,
+  saved: unknown,
+  later: unknown,
+  isOther?: boolean,
+): boolean {
   const itemsIn = (value: unknown): unknown[] =>
     typeof value === "object" && value
       ? [...itemsOf(value), ...Object.values(value).flatMap(itemsIn)]
@@ -55,7 +62,7 @@ export function addsAgain(shown: unknown, saved: unknown, later: unknown): boole
       ? all.filter((_, i) => !kept.includes(i))
       : [];
   });
-  return pair(added, fresh).some((at) => at >= 0);
+  return pair(added, fresh, isOther).some((at) => at >= 0);
 }
 
 /** Reports whether a saved text only has one more piece than was shown, and a later one has one more again. */
@@ -81,11 +88,11 @@ export function addedIds(shown: unknown, present: unknown): string[] | undefined
 }
 
 /** Returns the index that each item has among some others, or -1. They pair by id, or else by value, and never by a guess. */
-function pair(items: unknown[], others: unknown[]): number[] {
+export function pair(items: unknown[], others: unknown[], isOther?: boolean): number[] {
   const [found, free] = [items.map(() => -1), new Set(others.keys())];
   const idOf = (item: unknown) => valueAt(item, ["id"]);
   const isAlike = (a: unknown, b: unknown) =>
-    idOf(a) && idOf(b) ? idOf(a) === idOf(b) : isPartOf(a, b) || isPartOf(b, a);
+    idOf(a) && idOf(b) ? idOf(a) === idOf(b) : isPartOf(b, a) || (!isOther && isPartOf(a, b));
   for (const agree of [isSame, isAlike])
     items.forEach((item, at) => {
       for (const i of found[at] < 0 ? free : [])

@@ -1,9 +1,11 @@
 // Where a field of a form's record is stored, and who wrote it last.
 
+import type { Plain } from "../base/data.js";
 import type { Cell, Key, Shape, ShapeField } from "../lens/index.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
+import { descendants } from "./unseen.js";
 
 /** A record of a composite is stored in one of its sources, and a row in an item of that. */
 export function storedAs(view: SpaceView, shape: Shape, id: string) {
@@ -37,3 +39,18 @@ export const isColleagues = ({ rows }: SpaceView, cell?: Cell): boolean =>
 
 /** Returns a list with those inside it, at any depth. */
 export const listsIn = (list: Shape): Shape[] => [list, ...list.lists.flatMap(listsIn)];
+
+/** Reports whether another device has made the latest write to a field, or to any entry of a list. */
+export function isLastByColleague(
+  view: SpaceView,
+  shape: Shape,
+  shown: Plain,
+  path: readonly string[],
+): boolean {
+  const { stored, root, isItem } = storedAs(view, shape, shown.id as string);
+  const field = isItem ? stored.fields[0] : stored.fields.find(isAt(path));
+  if (field) return isColleagues(view, lastWrite(view, root, field));
+  const entries = descendants(view, root, stored.lists.filter(isAt(path)).flatMap(listsIn));
+  const cells = entries.slice(1).flatMap(({ table, id }) => view.record(table, id).cells);
+  return isColleagues(view, cells.sort((a, b) => b.stamp.position - a.stamp.position)[0]);
+}

@@ -1,0 +1,132 @@
+// Promised (docs/reference/sdk.md): a form's earlier save counts for just as much as it has really written, and only while that stands.
+import assert from "node:assert/strict";
+import { CLIENTS, copyOf, jobsWith, settle } from "./form-users.js";
+import { SPACE, story, World } from "./world.js";
+
+const FIELDS = {
+  title: "string",
+  status: "string",
+  hours: "int",
+  stock: "{type: int, merge: sum}",
+  tags: "{type: array, of: string}",
+  visits: "{type: list, of: {who: string}}",
+};
+const JOB = { title: "Valve", status: "open", hours: 1, stock: 10, tags: ["a"] };
+const WORK = { status: "done", stock: 8, visits: [{ who: "Ana" }] };
+const DONE = ["done", 8, ["Ana"]];
+const AT_MOST_A_DAY = { name: "hours", collection: "jobs", valid: "hours <= 24" };
+
+async function crew(client, ...laterVersions) {
+  const w = await World.start([jobsWith(FIELDS, client), ...laterVersions]);
+  await w.post(1, { op: "create", collection: "jobs", id: "j", set: JOB });
+  const ana = await CLIENTS[client](w);
+  return {
+    w,
+    ana,
+    shown: await ana.read("j"),
+    saves: async (shown, values) => assert.equal(await ana.save(shown, values), undefined),
+    async dismiss() {
+      await ana.sync();
+      for (const edit of await ana.rejected()) await edit.dismiss();
+    },
+    async outcome() {
+      await settle(ana);
+      const { status, stock, visits } = await w.get(1, "jobs", "j");
+      return [status, stock, visits.map(({ who }) => who)];
+    },
+  };
+}
+
+for (const client of Object.keys(CLIENTS)) {
+  const play = (name, how, ...versions) =>
+    story(`${name}, in ${client}`, async () => how(await crew(client, ...versions)));
+
+  for (const how of ["the form", "another screen"])
+    play(`a save is made again after ${how} has undone it`, async (c) => {
+      const after = { ...c.shown, ...WORK };
+      await c.saves(c.shown, after);
+      if (how === "the form") await c.saves(after, c.shown);
+      else await c.ana.change("j", (job) => Object.assign(job, JOB, { visits: [] }));
+      await c.ana.sync();
+      await c.saves(c.shown, after);
+      assert.deepEqual([await c.outcome(), await c.ana.rejected()], [DONE, []]);
+    });
+
+  play("what only a rejected save had written can be saved again", async (c) => {
+    c.w.publishRules(1, AT_MOST_A_DAY);
+    for (const hours of [80, 8]) await c.saves(c.shown, { ...c.shown, ...WORK, hours });
+    await c.dismiss();
+    await c.saves(c.shown, { ...c.shown, ...WORK, hours: 8 });
+    assert.deepEqual(await c.outcome(), DONE);
+  });
+
+  play("a rejected save that has been retried is not repeated", async (c) => {
+    c.w.publishRules(1, AT_MOST_A_DAY);
+    const values = { ...c.shown, ...WORK, hours: 80 };
+    await c.saves(c.shown, values);
+    await c.ana.sync();
+    c.w.publishRules(1);
+    await (await c.ana.rejected())[0].retry();
+    await c.ana.sync();
+    await c.saves(c.shown, { ...values, title: "Pump" });
+    assert.deepEqual(await c.outcome(), DONE);
+  });
+
+  for (const relaunches of [false, true])
+    play(
+      `a form that goes back after a rejection repeats no later save: ${relaunches}`,
+      async (c) => {
+        c.w.publishRules(1, AT_MOST_A_DAY);
+        const first = { ...c.shown, hours: 80 };
+        await c.saves(c.shown, first);
+        await c.saves(first, { ...first, ...WORK });
+        await c.dismiss();
+        if (relaunches) await c.ana.relaunch();
+        await c.saves(relaunches ? copyOf(c.shown) : c.shown, { ...first, ...WORK, hours: 8 });
+        assert.deepEqual(await c.outcome(), DONE);
+      },
+    );
+
+  play(
+    "a form that an upgrade has converted repeats nothing",
+    async (c) => {
+      await c.saves(c.shown, { ...c.shown, ...WORK });
+      await c.ana.sync();
+      await c.ana.relaunch(2);
+      const { title: name, ...rest } = copyOf(c.shown);
+      await c.saves({ ...rest, name }, { ...rest, ...WORK, name, hours: 2 });
+      assert.deepEqual(await c.outcome(), DONE);
+    },
+    ["{rename: jobs.title, to: name}"],
+  );
+}
+
+async function sdkDevice() {
+  const w = await World.start([jobsWith(FIELDS, "TypeScript")]);
+  for (const id of ["j", "k"]) await w.post(1, { op: "create", collection: "jobs", id, set: JOB });
+  return [w, await w.device(1)];
+}
+
+story("a save that fails inside a transaction writes nothing", async () => {
+  const [, ana] = await sdkDevice();
+  const shown = copyOf(ana.s.jobs.get("j"));
+  await ana.s.jobs.update(shown, { tags: ["a", "b"] });
+  await ana.db.transact(SPACE, ({ jobs }) => {
+    jobs.update("k", { hours: 2 });
+    assert.throws(() => jobs.update(shown, { title: "Pump", tags: ["a", "c"] }), {
+      code: "invalid",
+    });
+  });
+  const { title, tags } = ana.s.jobs.get("j");
+  assert.deepEqual([title, tags, ana.s.jobs.get("k").hours], ["Valve", ["a", "b"], 2]);
+});
+
+story("a form follows its job to another space, although another job has been erased", async () => {
+  const [w, ana] = await sdkDevice();
+  const shown = ana.s.jobs.get("j");
+  await (await w.device(1)).s.jobs.move("j", "south:depot");
+  w.cli("erase", "record", SPACE, "jobs", "k", "--version", 1);
+  await ana.sync();
+  const { verdict } = await ana.s.jobs.update(shown, { ...shown, title: "Pump" });
+  assert.deepEqual(await verdict, { status: "applied" });
+});

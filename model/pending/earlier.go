@@ -1,0 +1,183 @@
+package pending
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// This file finds what earlier saves from a form's Base have made of each field. The SDK's earlierSaves has the same rule.
+
+// recentSaves is how many of its forms' saves a space remembers.
+const recentSaves = 256
+
+// A remembered says which form of this launch made a note. Only the note's edit says what has become of the save.
+type remembered struct {
+	form        formID
+	from, saved uint32
+	// values are those of the note's fields, and by is its edit. An erasure takes both.
+	values map[string]value.Raw
+	by     *Edit
+}
+
+// ownSaves returns the values of the saves that this very form has made from its Base, by the digest that they left.
+func (f *form) ownSaves() map[uint32]map[string]value.Raw {
+	own, id := map[uint32]map[string]value.Raw{}, formOf(&f.op)
+	for _, r := range f.saved {
+		if r.from == f.from && r.form == id {
+			own[r.saved] = r.values
+		}
+	}
+	return own
+}
+
+// past returns what the device knows of its edits, with this launch's saves that it has ceased to keep.
+func (s *Space) past() (past Past) {
+	if s.device.Past != nil {
+		past = s.device.Past()
+	}
+	at, places := len(past.Edits), make(map[*Edit]int, len(past.Edits))
+	for i, e := range past.Edits {
+		places[e] = i
+	}
+	for _, r := range slices.Backward(s.saved) {
+		if i, isKept := places[r.by]; isKept {
+			at = min(at, i)
+		} else if r.by != nil && r.by.stands() {
+			past.Edits = slices.Insert(past.Edits, at, r.by)
+		} else if r.by != nil { // it has failed, or been dismissed or retried
+			past.Edits = slices.Insert(past.Edits, at, &Edit{Notes: r.by.Notes})
+		}
+	}
+	return past
+}
+
+func (f *form) findEarlier(present map[string]any) error {
+	isStale := func(field lens.Saved) bool { return !isCopyOf(field.Base.Decode(), lens.ValueAt(present, field.Path)) }
+	own, isRead := f.ownSaves(), f.hasHandedOut(f.version, &f.op)
+	if len(own) == 0 && (isRead || !slices.ContainsFunc(f.fields, isStale) && f.isFromSavedValues()) {
+		return nil // a form that has just been opened, or has just saved, has no past
+	}
+	past, opened := f.past(), f.lastShown()
+	isOwn := func(s save) bool {
+		_, ok := own[s.Saved]
+		return ok && s.From == f.from
+	}
+	all := past.saves()
+	// Every edit since a noted one has its note too.
+	isNoted := f.isLatestShown() || slices.ContainsFunc(all, func(s save) bool { return s.Saved == f.from || isRead && isOwn(s) })
+	saves := savesFrom(slices.DeleteFunc(all, func(s save) bool { return !isOwn(s) && !s.by.isHeld() && s.by.wasSeenAt(opened) }), f.from)
+
+	for _, field := range f.fields {
+		was, is, now := field.Base.Decode(), field.Value.Decode(), lens.ValueAt(present, field.Path)
+		counted, isWhole := changing(saves, field.Path)
+		mine := lastOf(counted, isOwn)
+		last := lastOf(counted, func(s save) bool { return mine == nil || s.From != f.from || s.by == mine.by })
+		var exact value.Raw
+		if mine != nil {
+			exact = own[mine.Saved][field.Path]
+		}
+		found, shows, isKnown := earlier{isOwn: true}, now, false
+		if !isShared(f.op.View) {
+			found.mine = exact
+		}
+		if last != nil && last.by.isHeld() { // a form may have been opened since, so that counts only where this one goes on from it
+			shows = is
+		}
+		// The record must still have a save's change. Only its own form can know that somebody else has undone it, and must leave that so.
+		if exact != "" && last.by == mine.by && isWhole && (isStale(field) || mine.by.isHeld() || f.isLastByColleague(&field)) {
+			found.saved, isKnown = exact.Decode(), true
+		} else if last != nil && (last.by.isHeld() || isStale(field)) {
+			found.saved, isKnown = last.Fields[field.Path].given(was, is, shows)
+		}
+		switch {
+		case isKnown && leeway{}.addsAgain(found.saved, now, is): // an item stays whose removal was only withheld
+			f.earlier[field.Path] = earlier{saved: now, mine: found.mine}
+		case isKnown:
+			_, isThere := last.Fields[field.Path].given(was, found.saved, shows)
+			found.isGone = !isThere
+			f.earlier[field.Path] = found
+		case f.mayBeHeld(past, &field) && f.wouldCountTwice(&field, is):
+			return errHeldBefore
+		case isStale(field):
+			shown := lastOf(counted, func(s save) bool { return !s.by.isHeld() })
+			if shown != nil || !isNoted && f.mayBeForgotten(past, &field, now) {
+				f.earlier[field.Path] = earlier{saved: now, mine: found.mine, isAsLeft: shown != nil && shown.Fields[field.Path].Left == digestOf(now)}
+			}
+		}
+	}
+	return nil
+}
+
+func lastOf(saves []save, test func(save) bool) *save {
+	for _, s := range slices.Backward(saves) {
+		if test(s) {
+			return &s
+		}
+	}
+	return nil
+}
+
+func (f *form) isLastByColleague(field *lens.Saved) bool {
+	last := f.device.t.LastWrite(field, f.shown)
+	return last != nil && last.Author != f.device.Author
+}
+
+// checkUnseen is for a record that the device neither shows nor remembers. The save fails if it would have to guess which items
+// of an array it means, or whether it repeats an earlier one.
+func (f *form) checkUnseen() error {
+	var past *Past
+	for _, field := range f.fields {
+		isGuess := field.Value != field.Base && field.HasHiddenIDs() && len(itemsOf(field.Base.Decode())) > 0
+		if !isGuess && f.wouldCountTwice(&field, field.Value.Decode()) {
+			if past == nil {
+				past = new(f.past())
+			}
+			counted, _ := changing(savesFrom(past.saves(), f.from), field.Path)
+			isGuess = len(counted) > 0 || len(past.forgottenAt(f.version, f.op.ID, field.Path)) > 0
+		}
+		if isGuess {
+			return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%s %q is not on this device, and the change to %s depends on what it holds", f.op.Collection, f.op.ID, field.Path)}
+		}
+	}
+	return nil
+}
+
+// lastShown returns when this launch last found the record at the values of the Base. The saves before that have been undone,
+// and the form may have been opened since.
+func (f *form) lastShown() lower.Opening {
+	for _, v := range slices.Backward(f.views.of(lens.Name{Collection: f.op.Collection, ID: f.op.ID})) {
+		if !v.isSaved && f.agrees(f.version, &f.op, v) {
+			return v.opened.Opening
+		}
+	}
+	return lower.Opening{}
+}
+
+// mayBeForgotten reports whether a save whose note is missing may have given a field its present value.
+func (f *form) mayBeForgotten(past Past, field *lens.Saved, present any) bool {
+	return past.LacksWriters && f.wouldCountTwice(field, present) ||
+		f.device.t.MayHoldWorkOf(past.forgottenAt(f.version, f.op.ID, field.Path), field, addedIDs(field.Base.Decode(), present), f.shown)
+}
+
+// mayBeHeld reports whether a held save whose note is missing may have changed a field.
+func (f *form) mayBeHeld(past Past, field *lens.Saved) bool {
+	isBlank := func(e *Edit) bool { return e.isHeld() && e.hasBlankNoteOf(f.op.ID, field.Path) }
+	mayChange := func(op lens.Op) bool { return f.device.t.MayChange(&op, field, f.shown) }
+	return slices.ContainsFunc(past.Edits, isBlank) ||
+		slices.ContainsFunc(past.Unnoted, func(e *Edit) bool { return e.isHeld() && slices.ContainsFunc(e.Ops, mayChange) })
+}
+
+// isFromSavedValues reports whether the Base is what a save of this launch has left, and is used for the first time.
+func (f *form) isFromSavedValues() bool {
+	v := f.recall(f.version, &f.op)
+	return v != nil && v.isSaved && f.isLatestShown()
+}
+
+// isLatestShown reports whether this launch has shown or saved the Base, and has saved nothing from it.
+func (f *form) isLatestShown() bool {
+	return f.recall(f.version, &f.op) != nil && !slices.ContainsFunc(f.saved, func(r remembered) bool { return r.from == f.from })
+}
