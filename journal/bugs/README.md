@@ -1682,3 +1682,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A retried save counted again when its form saved](retried-save-counts-again.md)
 - [A save was dropped after its user had undone the last](save-is-dropped-after-an-undo.md)
 - [Two forms' items became one](two-forms-items-become-one.md)
+- [With another TMPDIR, every test in a browser failed](packaged-browser-has-no-fonts-outside-tmp.md)

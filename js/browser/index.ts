@@ -2,7 +2,15 @@
 // CHROMIUM names, or else one that is installed, or else the one inside an npm package.
 
 import { execFile } from "node:child_process";
-import { existsSync, mkdtempSync, readdirSync, renameSync, rmSync } from "node:fs";
+import {
+  existsSync,
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, dirname, join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -59,6 +67,9 @@ async function unpackAside(): Promise<void> {
       cwd: dirname(fileURLToPath(import.meta.url)),
       env: { ...process.env, TMPDIR: aside },
     });
+    // Its settings look for the fonts in /tmp, wherever they were unpacked, and with none the browser crashes at the first text.
+    const settings = join(aside, "fonts", "fonts.conf");
+    writeFileSync(settings, readFileSync(settings, "utf8").replaceAll(">/tmp/", `>${tmpdir()}/`));
     for (const name of [...readdirSync(aside).filter((n) => n !== "chromium"), "chromium"]) {
       try {
         renameSync(join(aside, name), join(tmpdir(), name));

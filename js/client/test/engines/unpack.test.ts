@@ -1,4 +1,4 @@
-import { mkdtempSync, rmSync, statSync, watch } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, statSync, watch } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { unpack } from "@shapeshift-sync/browser";
@@ -21,5 +21,6 @@ test.runIf(process.platform === "linux" && process.arch === "x64")(
     });
     const path = await unpack();
     expect(await sizeAtFirst).toBe(statSync(path).size);
+    expect(readFileSync(join(dir, "fonts/fonts.conf"), "utf8")).toContain(`>${dir}/fonts<`);
   },
 );
