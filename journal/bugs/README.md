@@ -1683,3 +1683,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A save was dropped after its user had undone the last](save-is-dropped-after-an-undo.md)
 - [Two forms' items became one](two-forms-items-become-one.md)
 - [With another TMPDIR, every test in a browser failed](packaged-browser-has-no-fonts-outside-tmp.md)
+- [The check of upgrades expected a conflict that release 0.1 opened only after the kill](upgrade-check-expects-a-conflict-from-after-the-kill.md)

@@ -353,6 +353,26 @@ const isHeld = (all, id) =>
       ),
   );
 
+/**
+ * Leaves out the conflicts of edits that are still held. Release 0.1 may have been killed before it had tried one again, and have
+ * then rejected it for its deleted record. Later releases go on holding it, since they apply edits to deleted records.
+ */
+async function unlessHeld(w, all) {
+  const held = [];
+  for (const space of SPACES)
+    for (const kept of await w.pages(
+      `spaces/${space}/rejections`,
+      "rejections",
+    ))
+      if (kept.code === "rule_undecided")
+        held.push(` delete of ${kept.subject} ${kept.time} by `);
+  return Object.fromEntries(
+    Object.entries(all).filter(
+      ([name]) => !held.some((edit) => name.includes(edit)),
+    ),
+  );
+}
+
 const sums = (all) =>
   Object.fromEntries(
     Object.entries(all).flatMap(([name, value]) =>
@@ -408,7 +428,7 @@ for (let seed = FIRST; seed <= LAST; seed++)
     const held = await repeat(w, unanswered);
     const roaming = [...held, ...contested(unanswered)];
     const narrow = (all) => inAnySpace(roaming, beside(unanswered)(all));
-    agree("killed", await settle(w, expected, narrow));
+    agree("killed", await settle(w, await unlessHeld(w, expected), narrow));
     const kept = await snapshot(w);
     for (const id of held)
       assert.ok(isHeld(kept, id), `${id} has no held edit`);
