@@ -1684,3 +1684,13 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Two forms' items became one](two-forms-items-become-one.md)
 - [With another TMPDIR, every test in a browser failed](packaged-browser-has-no-fonts-outside-tmp.md)
 - [The check of upgrades expected a conflict that release 0.1 opened only after the kill](upgrade-check-expects-a-conflict-from-after-the-kill.md)
+- [The restore command of release 0.4 had a newer cluster serve scopes that had been narrowed](earlier-restore-command-serves-wide-scopes.md)
+- [An export dropped or repeated an array's item that changed jobs](export-drops-an-item-that-changes-jobs.md)
+- [An export left out a job that was moving to a new space](export-misses-a-job-in-a-new-space.md)
+- [One erasure kept a restored cluster closed for minutes](one-erasure-keeps-a-restore-closed.md)
+- [An HTTP edit that was sent again after a restore made other changes than at first](resent-http-edit-is-worked-out-afresh.md)
+- [A revert succeeded and left damage in a job that had moved, or was moving](revert-misses-a-record-that-has-moved.md)
+- [After a restore, a revert left a job deleted and reported success](revert-reads-the-order-of-return.md)
+- [`rules why` failed once the rules' version was retired](rules-why-fails-at-a-retired-version.md)
+- [`sink --once` succeeded without a job that was moving](sink-once-ends-without-a-moving-job.md)
+- [A restore undid erasures and revocations that the file store had never been told of](store-lacks-a-decision-that-stands.md)

@@ -6,8 +6,8 @@
 
 **Cause.** A change of scopes was noted in the store only as it was published, and the store had been sealed before the upgrade.
 
-**Fix.** Each confirmation of a sealed store notes the scopes first. A note is named by its hash, so it is stored once.
+**Fix.** Before each confirmation a sealed store is given [whatever it lacks](store-lacks-a-decision-that-stands.md), which includes the changes of scopes.
 
 **Test.** `TestASealedStoreIsGivenTheScopesThatItLacks` in `internal/ops/backup`.
 
-**Cost.** One small write a minute, in a cluster that has had scopes.
+**Cost.** None of its own.

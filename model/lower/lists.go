@@ -65,12 +65,44 @@ func (b *builder) entries() (ops []entryOp, err error) {
 			if w.base, err = asEntries(list.Shape, said); err != nil {
 				return nil, fmt.Errorf("the base: %w", err)
 			}
+		} else if err := b.checkSeenIsBack(path); err != nil {
+			return nil, err
+		}
+		if b.IsResent && b.removesLostEntry(&w) {
+			return nil, &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("the base has an item of %s that has yet to return after the restore", path)}
 		}
 		for _, n := range b.replace(&w) {
 			ops = append(ops, entryOp{n, path})
 		}
 	}
 	return ops, nil
+}
+
+// removesLostEntry reports whether a write leaves out an entry of its base that the list has never had. No op could remove that.
+func (d *draft) removesLostEntry(w *wholeList) bool {
+	had := map[string]int{}
+	for id, r := range d.now().Children(w.Slot, w.Link.Slot, w.parent) {
+		if fields, _ := d.DocumentOf(w.Shape, lens.Subject{ID: id, Record: r, Src: d.now()}); r.Deleted() {
+			had[contentOf(w.Shape, fields)]++
+		}
+	}
+	for _, fields := range w.wanted {
+		had[contentOf(w.Shape, fields)]++
+	}
+	found, _ := w.pairEntries(w.base, d.entriesIn(w, d.now()))
+	for i, fields := range w.base {
+		isNamed := func(other map[string]any) bool { return other["id"] == fields["id"] }
+		content := contentOf(w.Shape, fields)
+		switch {
+		case !isAnonymous(fields):
+			if !d.now().Record(w.Slot, text(fields["id"])).Exists() && !slices.ContainsFunc(w.wanted, isNamed) {
+				return true
+			}
+		case found[i] < 0 && had[content] == 0 && w.List.Form != schema.AsFirst:
+			return true
+		}
+	}
+	return false
 }
 
 func isAnonymous(fields map[string]any) bool {

@@ -40,6 +40,10 @@ type Author struct {
 	Program, AfterRejection bool
 	// Writer is a program's number. Where it gives no base, it knows the entries that it has itself put in a list.
 	Writer uint64
+	// IsResent says that a program sends the edit again after a restore, so an entry that it had seen may have yet to return.
+	IsResent bool
+	// LacksSeen, unless it is nil, reports whether any of the edits up to its Cursor may have yet to return.
+	LacksSeen func() bool
 	// OnlyNew says that a create must never change a row. Its id is then looked for only in the record that it names.
 	OnlyNew bool
 	// EntryIDs, unless it is nil, is given the id that each entry of a whole list has come to have, by the list and its parent.

@@ -120,3 +120,13 @@ func (b *builder) withDeparted(s *lens.Slot, shown, said any) any {
 	}
 	return shown
 }
+
+// checkSeenIsBack refuses a whole array or list with no base, while the items that its author had read may have yet to return.
+// A colleague's item would look like the author's own addition, and its removal like nothing.
+func (d *draft) checkSeenIsBack(path string) error {
+	if d.LacksSeen == nil || !d.LacksSeen() {
+		return nil
+	}
+	return &lens.Error{Code: lens.RecordMissing, Reason: "the edit saves " + path + " whole, and what it had seen may have yet to return after the restore: " +
+		"send it later, or with a base, or else without seen"}
+}

@@ -179,6 +179,11 @@ func (b *builder) write(g given) error {
 	}
 	said, isSaid := lens.LookUp(b.name.Base, g.Path)
 	isUndated := b.Program && isShown && !isSaid
+	if isUndated {
+		if err := b.checkSeenIsBack(g.Path); err != nil {
+			return err
+		}
+	}
 	if b.Program && isShown {
 		if known, isKnown := b.recalled(g.Field); isKnown && (!isSaid || showsAs(g.Slot, b.shape.Display(g.Field, known.Value, b.born), said)) {
 			if shown, isUndated = known, false; !isSaid {

@@ -21,8 +21,9 @@ func (res *Resolver) Known(key lens.Key, r *Record, cursor lens.Cursor, edit len
 	} else if res.lineage.Reaches(cursor, &lens.Stamp{Epoch: res.lineage[len(res.lineage)-1], Position: r.last}) {
 		return r.Public(), true
 	}
+	var birth lens.Stamp // if it knew of that, perhaps from a history that has been lost
 	knows := func(s *lens.Stamp) bool {
-		return res.lineage.Reaches(cursor, s) || s.Op.Writer == edit.Writer && s.Op.Seq < edit.Seq
+		return res.lineage.Reaches(cursor, s) || *s == birth || s.Op.Writer == edit.Writer && s.Op.Seq < edit.Seq
 	}
 	view := (&field.Actor{Seen: lens.Sight{Cursor: cursor}, Stamp: lens.Stamp{Op: edit}}).View(res.lineage, nil)
 	var steps []rawEntry // those that it knew
@@ -35,6 +36,8 @@ func (res *Resolver) Known(key lens.Key, r *Record, cursor lens.Cursor, edit len
 		switch isKnown := knows(&e.stamp) || e.stamp.Epoch != cursor.Epoch && view.Saw(raw.decode().actor()); {
 		case e.kind == birthEntry && !isKnown:
 			return nil, true
+		case e.kind == birthEntry:
+			birth = e.stamp
 		case e.kind == stepEntry && isKnown:
 			steps = append(steps, raw)
 		case e.kind == stepEntry && firstMissed < 0:

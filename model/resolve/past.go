@@ -104,8 +104,17 @@ type Past struct {
 // Past returns the record's history, in the order in which its ops first took effect.
 func (r *Record) Past() Past {
 	past := r.Logged()
-	slices.SortStableFunc(past.Steps, func(a, b PastStep) int { return CompareTurns(&a, &b) })
+	past.Steps = past.StepsInTurn()
 	return past
+}
+
+// StepsInTurn returns the steps in that order, whichever they are in.
+func (p *Past) StepsInTurn() []PastStep {
+	compare := func(a, b PastStep) int { return CompareTurns(&a, &b) }
+	if slices.IsSortedFunc(p.Steps, compare) {
+		return p.Steps
+	}
+	return slices.SortedStableFunc(slices.Values(p.Steps), compare)
 }
 
 // Logged returns the history in the order of the log. That is only for installing its cells, each of which rests on those logged before

@@ -216,7 +216,7 @@ func (s *Server) endRestore(ctx context.Context, by *auth.Grant, in model.Restor
 	if in.RevokeAll {
 		in.Revoked = auth.WithAllRevoked(in.Revoked, by)
 	}
-	if in.RevokeScopes {
+	if !in.KeepScopes {
 		in.Revoked = revocation.WithAllScopes(in.Revoked, catalog)
 	}
 	if err := s.Cluster.Require(revokedScopesGate); err != nil && revocation.CoversScopes(in.Revoked, catalog) {

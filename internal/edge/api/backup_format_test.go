@@ -50,7 +50,7 @@ func TestARestoreRevokesScopesOnlyOnceEveryNodeWouldObey(t *testing.T) {
 	t.Parallel()
 	source := startDepot(t)
 	catalog := decode[model.BackupInfo](source.get(fmt.Sprint("/v1/admin/backup?format=", model.BackupFormat)).body).Catalog
-	end := string(must.Get(json.Marshal(model.RestoreEnd{Backup: "b", Catalog: catalog, RevokeScopes: true})))
+	end := string(must.Get(json.Marshal(model.RestoreEnd{Backup: "b", Catalog: catalog})))
 	mixed := start(t, func(c *node.Config) { c.Cluster.Protocols = peer.Protocols{Oldest: 20, Newest: 21} })
 	mixed.do("POST", "/v1/admin/restore/finish", end).fails(model.Refused).says("node protocol 22")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 )
 
@@ -71,6 +72,38 @@ func (e *exporter) checkEntry(q *reads.Question, entry *reads.ReparentedEntry) e
 	}
 	if total != 1 {
 		return model.Unavailable.With("an entry of %s in %s went to another record while one of the two moved, so the export must be made again", q.Collection, q.Space)
+	}
+	return nil
+}
+
+var movedItemsGate = cluster.Gate{Name: "an export's search for items that have changed records", Protocol: 22}
+
+// checkItems is [exporter.checkEntries] for the items of arrays, and follows that. An item is no record, and nothing counts how often
+// it has been sent. So the export fails if one has gone to or from a record that moved meanwhile.
+func (e *exporter) checkItems() error {
+	if e.Cluster.Require(movedItemsGate) != nil {
+		return nil
+	}
+	spaces := maps.Clone(e.stirred)
+	for _, j := range e.moves.journeys {
+		for space := range j.Exits {
+			if e.moves.spaces[space] == nil { // it is newer than the export
+				spaces[space] = 0
+			}
+		}
+	}
+	for space := range spaces {
+		q := e.about(space, "")
+		q.After = e.began(space)
+		for more := true; more; {
+			page, err := askSpace(e.Server, e.call, reads.MovedItems, q)
+			if err != nil {
+				return err
+			} else if page.Body.MayHaveAny {
+				return model.Unavailable.With("an item of an array in %s went to another record while one of the two moved, so the export must be made again", space)
+			}
+			q.AfterKey, more = page.Body.Next, page.Body.Next != ""
+		}
 	}
 	return nil
 }

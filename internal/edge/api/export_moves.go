@@ -37,6 +37,31 @@ type journey struct {
 	last   string
 }
 
+// watchSpaces returns the spaces to read. Shards are listed one after another, so a record can leave a space that has yet to be listed
+// for a new one whose shard has been. A second listing has such spaces, which are watched from their beginning.
+func (e *exporter) watchSpaces() (names []string, _ error) {
+	for _, isFirst := range []bool{true, false} {
+		for after := new(string); after != nil; {
+			page, err := e.spacesAfter(e.call.ctx, *after, reads.DefaultPageItems)
+			if err != nil {
+				return nil, err
+			}
+			for _, space := range page.Spaces {
+				if e.moves.spaces[space.Name] != nil {
+					continue
+				}
+				watched := new(watchedSpace)
+				if isFirst {
+					*watched = watchedSpace{space.Head, space.Head, space.MoveSteps}
+				}
+				names, e.moves.spaces[space.Name] = append(names, space.Name), watched
+			}
+			after = page.Next
+		}
+	}
+	return names, nil
+}
+
 // noteMoves brings the ledger up to date with a space, if that has had a move.
 func (e *exporter) noteMoves(space string, page *reads.Answer[model.Records]) error {
 	watched := e.moves.spaces[space]

@@ -49,6 +49,7 @@ type bigFeed struct {
 
 	mu     sync.Mutex // guards the call, and what the workers publish
 	places map[string]reads.Place
+	ending *ending // nil unless the stream has records, and is to end
 }
 
 // feed streams the records of all spaces, or of those that match, and then each record that changes.
@@ -79,6 +80,10 @@ func (f *bigFeed) follow() error {
 	}
 	f.in.Cursors, f.began = nil, time.Now()
 	f.following, f.copying = make(chan struct{}, feedPages), make(chan struct{}, copyPages)
+	if f.in.Once && f.copies {
+		f.ending = &ending{moveSteps: map[string]uint64{}}
+		defer f.releaseMoves()
+	}
 	for {
 		if err := f.run(); err != errRegroup {
 			return err
@@ -96,6 +101,9 @@ func (f *bigFeed) run() error {
 	group, ctx := errgroup.WithContext(ctx)
 	ranges, epoch := f.Cluster.Ranges(), f.Cluster.Identity().Epoch
 	workers := map[uint32]*feedWorker{}
+	if f.ending != nil { // new workers must go round before it can end
+		f.ending.paused = time.Time{}
+	}
 	for _, r := range ranges {
 		workers[r.Shard] = &feedWorker{bigFeed: f, shard: r, waiting: map[string]*waiting{}, behind: map[string]time.Time{}, question: reads.FeedQuestion{
 			Heads: f.heads, Uncounted: !f.copies, SaysAhead: true,
@@ -121,6 +129,7 @@ func (f *bigFeed) run() error {
 			} else if done, err := f.report(slices.Collect(maps.Values(workers))); done || err != nil {
 				return err
 			}
+			f.holdMoves(ctx)
 		}
 		return ctx.Err()
 	}
@@ -161,7 +170,13 @@ func (f *bigFeed) report(workers []*feedWorker) (done bool, _ error) {
 		}
 		return false, nil // a shard may yet find a problem with the request
 	}
-	done = f.in.Once && !slices.ContainsFunc(workers, func(w *feedWorker) bool { return !w.wentRound })
+	done = f.in.Once && !slices.ContainsFunc(workers, func(w *feedWorker) bool { return w.wentRound.IsZero() })
+	if done && f.ending != nil {
+		var err error
+		if done, err = f.ending.isOver(workers); err != nil {
+			return true, err
+		}
+	}
 	progress.AsOf = progress.AsOf.UTC()
 	var item any = model.FeedLine{Progress: &progress}
 	if !f.copies {
@@ -187,7 +202,8 @@ type feedWorker struct {
 
 	published model.FeedProgress
 	answered  bool
-	wentRound bool // every space has been sent, as far as it can be
+	// wentRound is the time up to which every space has been sent, as far as it can be, and publishedList is listed. Either may be zero.
+	wentRound, publishedList time.Time
 }
 
 // waiting is a space that has more to send. It has had all its edits sent that were acknowledged before
@@ -219,14 +235,14 @@ func (w *feedWorker) run(ctx context.Context) error {
 				w.progress.AsOf = space.since
 			}
 		}
-		wentRound := !w.progress.AsOf.IsZero()
+		wentRound := w.progress.AsOf
 		for _, since := range w.behind {
 			if since.Before(w.progress.AsOf) {
 				w.progress.AsOf = since
 			}
 		}
 		w.locked(func() {
-			w.published, w.answered, w.wentRound = w.progress, !w.listed.IsZero(), wentRound
+			w.published, w.answered, w.wentRound, w.publishedList = w.progress, !w.listed.IsZero(), wentRound, w.listed
 		})
 		pause.For(ctx, time.Until(began.Add(feedRound)))
 	}
@@ -251,6 +267,9 @@ func (w *feedWorker) list(ctx context.Context) error {
 			for _, listed := range page.Spaces.Spaces {
 				if !w.wants(listed.Name) {
 					continue
+				}
+				if w.ending != nil {
+					w.ending.note(listed, !w.listed.IsZero())
 				}
 				space, mark := w.stir(listed), w.places[listed.Name]
 				if w.copies && space.uncopied == 0 && (mark.Outlook != page.Outlook || !mark.Checked && len(mark.Scans) > 0) {
@@ -311,7 +330,7 @@ func (w *feedWorker) send(ctx context.Context, deadline time.Time) error {
 func (w *feedWorker) sendPage(ctx context.Context, pages chan struct{}) (moved bool, _ error) {
 	q := w.question
 	w.locked(func() {
-		for i := 0; i < len(w.queue) && len(q.Places) < feedSpaces; i++ {
+		for i := 0; i < len(w.queue) && len(q.Places) < feedSpaces && !w.ending.isPaused(); i++ {
 			place := w.places[w.queue[i].name]
 			if scans := w.queue[i].uncopied > 0 || len(place.Scans) > 0; scans == (pages == w.copying) {
 				place.Space = w.queue[i].name
@@ -346,7 +365,9 @@ func (w *feedWorker) sendPage(ctx context.Context, pages chan struct{}) (moved b
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err := w.call.stream(ndjson, page.Bytes); err != nil {
+	if w.ending.isPaused() {
+		return false, nil
+	} else if err := w.call.stream(ndjson, page.Bytes); err != nil {
 		return false, unavailable(err)
 	}
 	w.settle(page.Places)

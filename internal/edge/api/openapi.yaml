@@ -860,6 +860,8 @@ paths:
                 until: { type: string, format: date-time }
                 dryRun: { type: boolean, description: Leaves out the hidden ids of items. }
                 after: { type: string, description: The `next` of the page before. }
+                leftAfter: { type: integer, description: Also list the records that have left the space after this position. }
+                only: { type: array, maxItems: 64, items: { type: string }, description: Plan just the records with these keys. }
       responses:
         "200":
           description: A page, which may be empty and still have a `next`.
@@ -871,6 +873,17 @@ paths:
                 properties:
                   version: { type: integer, description: The version to call as. Each edit has its own. }
                   read: { type: integer, description: How many records the page covers. }
+                  unplanned: { type: array, items: { type: string }, description: Those of `only` that did not fit. }
+                  departed:
+                    type: array
+                    description: The records that `leftAfter` asks for, or those of `only` that have left.
+                    items:
+                      type: object
+                      required: [key, to, position]
+                      properties:
+                        key: { type: string }
+                        to: { type: string }
+                        position: { type: integer }
                   next: { type: string, nullable: true }
                   records:
                     type: array
@@ -1266,7 +1279,7 @@ paths:
                 orders: *orders
                 refill: { type: boolean, description: Only open the shards that an unsafe recovery had left without the backup. }
                 revokeAll: { type: boolean, description: Revoke every token that has been issued so far but the caller's. }
-                revokeScopes: { type: boolean, description: Serve no part of a space until rules are published again. }
+                keepScopes: { type: boolean, description: The scopes are known to be the latest. Without this no part of a space is served until rules are published again. }
                 erasing: { type: boolean, description: Keep devices and programs waiting until this is sent again without it. }
       responses: *restored
 

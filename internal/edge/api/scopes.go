@@ -85,7 +85,7 @@ func (s *Server) why(c *call) error {
 	case revocation.CoversScopes(s.Revocations.All(), s.Shards.Translator().Catalog()):
 		return c.reply(model.Why{Reasons: []string{lasting.ErrScopesRevoked.Error()}, Hidden: []string{}})
 	}
-	q.Claims = []byte(grant.Claims)
+	q.Claims, q.EvenIfRetired = []byte(grant.Claims), true // rules outlive their version
 	answer, err := askSpace(s, c, reads.Why, q)
 	if err != nil {
 		return err

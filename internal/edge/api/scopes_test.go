@@ -77,6 +77,8 @@ func TestAnAdminAsksWhyAUserHasOrLacksARecord(t *testing.T) {
 	why("his", `{"sub": "ana", "spaces": {"read": ["north:*"], "write_part": ["north:crew"]}}`).has(`{"holds": true}`).says("whole space")
 	why("hers", `{"sub": "ana", "spaces": {"write_part": ["south:*"]}}`).has(`{"holds": false}`)
 	why("hers", `["ana"]`).fails(model.BadRequest)
+	must.Get(admin.client().Retire(t.Context(), 1))
+	why("hers", `{"sub": "ana"}`).has(`{"holds": true}`)
 }
 
 func TestACheckSaysWhatAMigrationDoesToScopes(t *testing.T) {

@@ -87,6 +87,8 @@ var DefaultOptions = Options{FileBytes: 1 << 30, Quotas: Quotas{Space: 1 << 40, 
 
 // A Service is one node's way to the files. It is safe for concurrent use.
 type Service struct {
+	// NoteElsewhere, unless it is nil, does [Service.Note] for a node that has no store.
+	NoteElsewhere func(context.Context, model.Lists) error
 	Config
 	// Yield is called before each piece of an upload, and returns once the node has time to spare from edits.
 	Yield func(context.Context)

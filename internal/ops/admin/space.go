@@ -201,5 +201,11 @@ func (c *Client) askKnown(ctx context.Context, space, collection string, version
 
 // PlanRevert reads a page of the edits that would undo a subject's work in a space.
 func (c *Client) PlanRevert(ctx context.Context, space string, request model.Revert) (model.RevertPlan, error) {
-	return Post[model.RevertPlan](ctx, c, "/v1/admin/spaces/"+url.PathEscape(space)+"/revert-plan", request)
+	path := "/v1/admin/spaces/" + url.PathEscape(space) + "/revert-plan"
+	plan, err := Post[model.RevertPlan](ctx, c, path, request)
+	if Is(err, model.BadRequest) && request.LeftAfter != nil { // as a node of release 0.4 answers
+		request.LeftAfter = nil
+		return Post[model.RevertPlan](ctx, c, path, request)
+	}
+	return plan, err
 }

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 )
@@ -133,5 +135,35 @@ func TestAbandonDoesNotTrustAStoreThatOldDisksHaveAdopted(t *testing.T) {
 	th.abandon(true, "every token but yours is now revoked")
 	if !th.isRevokedAt(th.URLs[0], th.stolen) {
 		t.Error("the revoked token works again")
+	}
+}
+
+// Its node has died before it could write the notes.
+func TestTheStoreIsGivenTheDecisionsThatItLacks(t *testing.T) {
+	th := newTheft(t)
+	must.Do(t, th.node.Kill())
+	for path := range filesIn(th.store + "/lists") {
+		if filepath.Base(path) != "since.json" {
+			must.Do(t, os.Remove(path))
+		}
+	}
+	must.Do(t, errors.Join(th.node.Start(), th.node.WaitReady(th.ctx)))
+	th.eventually("the store has both again", func() bool {
+		notes := fmt.Sprint(filesIn(th.store + "/lists"))
+		return strings.Contains(notes, "thief") && strings.Contains(notes, `"gone"`)
+	})
+}
+
+func TestANodeWithNoStoreHasAnotherNoteItsRevocation(t *testing.T) {
+	t.Parallel()
+	key, store := newIssuer(t), t.TempDir()
+	s := key.admit(start(t, local.Config{Nodes: 3, Shards: 1, Migrations: migrations, AuthKey: string(key), Args: []string{"--files", store}}))
+	s.awaitSeal(store)
+	bare := s.cluster.Nodes[2]
+	bare.Args = append(bare.Args, "--files", "")
+	must.Do(t, errors.Join(bare.Kill(), bare.Start(), s.cluster.WaitReady(s.ctx)))
+	must.Get((&admin.Client{URLs: []string{bare.URL}, Token: key.admit(s).Token, Patience: patience}).Revoke(s.ctx, "thief"))
+	if notes := fmt.Sprint(filesIn(store + "/lists")); !strings.Contains(notes, "thief") {
+		t.Errorf("the store has %s", notes)
 	}
 }

@@ -34,6 +34,11 @@ func (b *Backup) RevokesScopes() bool {
 	return err == nil && (revocation.CoversScopes(b.Revoked, catalog) || catalog.Rules().HasScopes() && !b.HasAllRevoked)
 }
 
+func (b *Backup) hasScopes() bool {
+	catalog, err := schema.Replay(b.Catalog)
+	return err == nil && catalog.Rules().HasScopes()
+}
+
 func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) (Lists, error) {
 	erased, err := erasuresOf(ctx, client)
 	return Lists{Revoked: info.Revoked, Erased: erased, LastSetAside: info.LastSetAside, Orders: info.Orders}, err
@@ -100,6 +105,14 @@ func (m *Manifest) isNewerThanStore(confirmed time.Time) bool {
 func (b *Backup) learnFromLater(other *Manifest) {
 	if b.Learn(other.Lists, other.Finished); other.Epoch == b.Epoch && other.Confirmed.After(b.Confirmed) {
 		b.Confirmed = other.Confirmed
+	}
+	b.learnScopes(other.Catalog)
+}
+
+// learnScopes adds the changes of scopes in a catalog, which release 0.4 left out of its lists.
+func (b *Backup) learnScopes(entries []schema.Entry) {
+	if catalog, err := schema.Replay(entries); err == nil {
+		b.Add(Lists{Revoked: revocation.WithFormerScopes(nil, catalog)})
 	}
 }
 
@@ -179,6 +192,7 @@ func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error 
 	}
 	lists, err := listsOf(ctx, old, &info)
 	b.Add(lists)
+	b.learnScopes(info.Catalog)
 	b.HasAllRevoked, b.HasAllErased = true, err == nil
 	return err
 }

@@ -186,7 +186,7 @@ func (b *Backup) sendParts(ctx context.Context, client *admin.Client, imported [
 func (b *Backup) finish(ctx context.Context, client *admin.Client, erasing bool) error {
 	end := model.RestoreEnd{
 		Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, RevokeAll: b.RevokesAll(), Erasing: erasing,
-		RevokeScopes: b.RevokesScopes(), SetAside: b.SetAside, LastSetAside: b.LastSetAside, Orders: b.Orders,
+		KeepScopes: b.hasScopes() && !b.RevokesScopes(), SetAside: b.SetAside, LastSetAside: b.LastSetAside, Orders: b.Orders,
 	}
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -179,4 +182,21 @@ func TestASealedStoreIsGivenTheScopesThatItLacks(t *testing.T) {
 	old.backUpAlone() // which confirms the store
 	must.Do(t, old.cluster.Kill())
 	old.restored(1, unconfirmed, monday, "--since", store).shows(unconfirmed)
+}
+
+func TestTheRestoreCommandOfAnEarlierReleaseServesNoScopes(t *testing.T) {
+	t.Parallel()
+	old := withWideScopes(t)
+	b := must.Get(backup.Open(old.backUpAlone()))
+	b.HasAllRevoked = true
+	fresh := startDepot(t, old.key, local.Config{})
+	earlier := fresh.via(func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/restore/finish") {
+			body := strings.Replace(string(must.Get(io.ReadAll(r.Body))), `,"keepScopes":true`, "", 1)
+			r.Body, r.ContentLength = io.NopCloser(strings.NewReader(body)), int64(len(body))
+		}
+	})
+	earlier.Token = fresh.Token
+	must.Do(t, b.Restore(fresh.ctx, earlier.Client, quiet))
+	fresh.shows(unconfirmed)
 }

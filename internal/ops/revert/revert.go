@@ -55,9 +55,12 @@ type Summary struct {
 type run struct {
 	*Job
 	writer string
-	spaces map[string]*spaceRun
+	// spaces are those that the job covers, and visited those to which it has followed records.
+	spaces, visited map[string]*spaceRun
+	sendings        map[string]*sending
 
 	mu          sync.Mutex // guards what follows, and the job's functions
+	trails      map[trail]bool
 	summary     Summary
 	pass        int
 	read, total uint64
@@ -68,6 +71,7 @@ type run struct {
 // After an error, the summary says what had been done.
 func (j *Job) Run(ctx context.Context) (Summary, error) {
 	r := &run{Job: j, spaces: map[string]*spaceRun{}, summary: Summary{Left: map[string]uint64{}, Writer: j.Selection().Writer()}}
+	r.visited, r.sendings, r.trails = map[string]*spaceRun{}, map[string]*sending{}, map[trail]bool{}
 	if err := j.Check(); err != nil {
 		return r.summary, err
 	}
@@ -80,8 +84,9 @@ func (j *Job) Run(ctx context.Context) (Summary, error) {
 			break
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.spaces)) {
-		for _, record := range r.spaces[name].left {
+	alone := r.leftAlone()
+	for _, name := range slices.Sorted(maps.Keys(alone)) {
+		for _, record := range alone[name] {
 			for _, left := range record.Left {
 				if r.summary.Left[left.Why]++; !left.Harmless {
 					r.summary.Remaining++
@@ -111,7 +116,10 @@ func (r *run) makePass(ctx context.Context) error {
 		}
 		s := r.spaces[listed.Name]
 		if s == nil {
-			s = &spaceRun{run: r, rejected: map[[2]string]string{}}
+			s = &spaceRun{run: r, name: listed.Name, sending: r.sendingTo(listed.Name)}
+			if r.pass == 1 {
+				s.began = listed.Head
+			}
 			r.spaces[listed.Name] = s
 		} else if s.listed.Head == listed.Head {
 			continue
@@ -121,17 +129,27 @@ func (r *run) makePass(ctx context.Context) error {
 	if r.summary.Spaces = uint64(len(r.spaces)); len(r.spaces) == 0 && len(r.Spaces) > 0 {
 		return errors.New("no space matches the patterns")
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, working := errgroup.WithContext(ctx)
 	group.SetLimit(spacesAtOnce)
 	for _, s := range due {
 		group.Go(func() error {
-			if err := s.revert(ctx); err != nil {
+			if err := s.revert(working); err != nil {
 				return fmt.Errorf("%s: %w", s.listed.Name, err)
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.followTrails(ctx)
+}
+
+func (r *run) sendingTo(space string) *sending {
+	if r.sendings[space] == nil {
+		r.sendings[space] = &sending{rejected: map[[2]string]string{}, shown: map[[2]string]bool{}}
+	}
+	return r.sendings[space]
 }
 
 func (r *run) noteChange(space string, record model.Reversal) {

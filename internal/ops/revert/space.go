@@ -13,13 +13,23 @@ import (
 // A spaceRun is what a run knows of one space.
 type spaceRun struct {
 	*run
+	*sending
+	name   string
 	listed model.Space
+	// began is the space's head when the run began.
+	began uint64
+	// left is what the last pass left alone.
+	left []model.Reversal
+}
+
+// A sending is what a run has sent to one space.
+type sending struct {
 	// seq is the number of the last edit that was sent.
 	seq uint64
 	// rejected has, by collection and id, why a record's edit was rejected. The run does not send such a record again.
 	rejected map[[2]string]string
-	// left is what the last pass left alone.
-	left []model.Reversal
+	// shown has the records whose edits a dry run has reported.
+	shown map[[2]string]bool
 }
 
 // revert makes one pass over the space.
@@ -29,21 +39,31 @@ func (s *spaceRun) revert(ctx context.Context) error {
 		return nil
 	}
 	request := s.Revert
+	request.LeftAfter = s.leftAfter()
 	for after := new(string); after != nil; {
 		request.After = *after
-		page, err := s.Client.PlanRevert(ctx, s.listed.Name, request)
+		page, err := s.Client.PlanRevert(ctx, s.name, request)
 		if err != nil {
 			return err
 		}
-		for due := s.sort(page.Records); len(due) > 0; {
-			count := fitting(due)
-			if err := s.send(ctx, page.Version, due[:count]); err != nil {
-				return err
-			}
-			due = due[count:]
+		if err := s.carryOut(ctx, &page); err != nil {
+			return err
 		}
+		s.noteDepartures(page.Departed)
 		s.noteRead(page.Read)
 		after = page.Next
+	}
+	return nil
+}
+
+// carryOut sends the edits of a page that are due.
+func (s *spaceRun) carryOut(ctx context.Context, page *model.RevertPlan) error {
+	for due := s.sort(page.Records); len(due) > 0; {
+		count := fitting(due)
+		if err := s.send(ctx, page.Version, due[:count]); err != nil {
+			return err
+		}
+		due = due[count:]
 	}
 	return nil
 }
@@ -56,7 +76,7 @@ func (s *spaceRun) sort(records []model.Reversal) (due []model.Reversal) {
 		switch {
 		case len(record.Edits) == 0:
 		case s.DryRun:
-			s.noteChange(s.listed.Name, record)
+			s.show(record)
 		case wasRejected:
 			s.leave(record, model.LeftAlone{Why: model.LeftRejected, Detail: reason})
 		case record.Waits || s.pass > writingPasses:
@@ -66,6 +86,14 @@ func (s *spaceRun) sort(records []model.Reversal) (due []model.Reversal) {
 		}
 	}
 	return due
+}
+
+// show reports a dry run's edits to a record, unless it has done so in this space.
+func (s *spaceRun) show(record model.Reversal) {
+	if name := [2]string{record.Collection, record.ID}; !s.shown[name] {
+		s.shown[name] = true
+		s.noteChange(s.name, record)
+	}
 }
 
 // withinScope says that a record is elsewhere only if it has gone to a space which the job does not cover.
@@ -107,7 +135,7 @@ func (s *spaceRun) send(ctx context.Context, version uint32, records []model.Rev
 		}
 		request.Edits = append(request.Edits, record.Edits...)
 	}
-	verdicts, err := s.Client.Submit(ctx, s.listed.Name, request)
+	verdicts, err := s.Client.Submit(ctx, s.name, request)
 	if err != nil {
 		return err
 	} else if len(verdicts) != len(request.Edits) {
@@ -123,7 +151,7 @@ func (s *spaceRun) send(ctx context.Context, version uint32, records []model.Rev
 			}
 			return verdict.Status != model.Applied
 		})
-		s.noteChange(s.listed.Name, record)
+		s.noteChange(s.name, record)
 	}
 	return nil
 }

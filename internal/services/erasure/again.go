@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +21,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
-// A Repeater makes the erasure of a record or a field again, and takes the steps for a file.
+// repeatsAtOnce is how many records are erased side by side. Each waits for a search of its whole space, and those that begin together share one.
+const repeatsAtOnce = 128
+
+// A Repeater makes the erasure of a record or a field again, and takes the steps for a file. Erase must be safe for concurrent use.
 type Repeater struct {
 	Erase func(model.Erasure, model.Erase) error
 	File  func(model.FileAgain) error
@@ -64,17 +68,29 @@ func (r Repeater) eachRecord(all []model.Erasure, failures []error) {
 		}
 	}
 	for {
-		var refused []int
-		for _, i := range due {
+		var erasing sync.WaitGroup
+		for count, i := range due {
+			if count%repeatsAtOnce == 0 {
+				erasing.Wait()
+			}
 			e := all[i]
-			failures[i] = r.Erase(e, model.Erase{
-				Reserve: true, Home: e.Home, Succeeds: e.Succeeds,
-				Epoch: e.Epoch, Inferred: e.Inferred, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}],
-			})
-			if problem, ok := errors.AsType[*model.Problem](failures[i]); ok && problem.Code == model.Refused.Code && e.Field == "" {
-				refused = append(refused, i)
+			repeat := func() {
+				failures[i] = r.Erase(e, model.Erase{
+					Reserve: true, Home: e.Home, Succeeds: e.Succeeds,
+					Epoch: e.Epoch, Inferred: e.Inferred, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}],
+				})
+			}
+			if e.Field != "" { // these are entries of the catalog, in order
+				repeat()
+			} else {
+				erasing.Go(repeat)
 			}
 		}
+		erasing.Wait()
+		refused := slices.DeleteFunc(slices.Clone(due), func(i int) bool {
+			problem, ok := errors.AsType[*model.Problem](failures[i])
+			return !ok || problem.Code != model.Refused.Code || all[i].Field != ""
+		})
 		if len(refused) == len(due) {
 			return
 		}

@@ -59,6 +59,7 @@ type Keeper struct {
 	proposed atomic.Pointer[model.Revoked]
 
 	witness witness
+	inStore notedLists
 
 	saving  sync.Mutex
 	saved   int // how many of the orders the disk has
@@ -108,6 +109,7 @@ func New(config Config) *Keeper {
 		return json.Marshal(model.Lists{Revoked: k.revoked().Revoked, Orders: k.learn(orders...)})
 	})
 	k.startWitness()
+	k.shareNotes()
 	return k
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/services/erasure"
 )
 
 // A file store is sealed once it has been given all that the cluster had revoked, erased and set aside. Whatever comes later is noted
@@ -47,7 +46,7 @@ func (k *Keeper) Seal(ctx context.Context) error {
 	if !k.maySeal(ctx) {
 		return nil
 	} else if err := k.checkSeal(ctx); err == nil {
-		if err := k.NoteScopes(ctx); err != nil { // a node of release 0.4 may have published them, and noted nothing
+		if err := k.noteWhatIsLacking(ctx); err != nil {
 			return err
 		}
 		return k.confirm(ctx)
@@ -63,23 +62,12 @@ func (k *Keeper) Seal(ctx context.Context) error {
 func (k *Keeper) seal(ctx context.Context) error {
 	if err := k.Files.CheckOwner(ctx); err != nil {
 		return err
-	} else if _, err := k.Revocations.Latest(ctx); err != nil {
-		return err
 	}
-	_, orders, err := k.Orders(ctx)
+	all, err := k.lists(ctx)
 	if err != nil {
 		return err
 	}
-	all := k.revoked()
-	all.Orders = orders
-	for from := new(erasure.Place); from != nil; {
-		erased, next, err := k.Eraser.List(ctx, *from)
-		if err != nil {
-			return err
-		}
-		all.Erased, from = append(all.Erased, erased...), next
-	}
-	if len(all.Revoked)+len(all.Orders)+len(all.Erased) > 0 {
+	if !all.IsEmpty() {
 		if err := k.Files.Note(ctx, all); err != nil {
 			return err
 		}

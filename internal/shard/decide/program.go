@@ -50,6 +50,8 @@ type Lowering struct {
 	Records lens.Space
 	// Past returns those records as the writer knew them, if it had read up to a cursor. The same holds of it.
 	Past func(lens.Cursor) *lower.Past
+	// IsAllBack reports whether the space has all the edits up to a cursor, which may be in a history that a restore has lost.
+	IsAllBack func(lens.Cursor) bool
 	// History tells of the records' histories, and of the writer's unapplied edits.
 	History lower.History
 	// View gives the catalog, the seats and other rows. Its log and its records may lack the latest edits of the run.
@@ -88,7 +90,7 @@ func (w *work) lower(e *edit) *lens.Error {
 	e.lowering = &Lowering{
 		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, WentTo: w.wentTo, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
 		Text: text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
-		KeptText: func() string { return text }, Past: w.recollect, History: lower.History{Former: w.former, Departed: w.departed, Unapplied: w.unapplied},
+		KeptText: func() string { return text }, Past: w.recollect, IsAllBack: w.isAllBack, History: lower.History{Former: w.former, Departed: w.departed, Unapplied: w.unapplied},
 	}
 	if visit := w.request.Visit; visit != nil && w.run.Space != w.tx.Name() && visit.Stay > 0 {
 		e.lowering.Horizon = cmp.Or(visit.Left, visit.Stay-1)

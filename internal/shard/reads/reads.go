@@ -31,7 +31,7 @@ import (
 // All returns the reads that every node must be able to answer.
 func All() []query.Runner {
 	return []query.Runner{
-		Record, Records, Known, Imported, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication, RevertPlan,
+		Record, Records, Known, Imported, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication, RevertPlan, MovedItems,
 		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed, Events, Movers, Whereabouts, Reparented,
 		LookUp, Why,
 	}

@@ -3,6 +3,7 @@ package reads
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -72,6 +73,46 @@ var Reparented = define("reparented", func(s *scene) (page ReparentedPage, _ *mo
 	}
 	return page, nil
 })
+
+// A MovedItemsPage has more after it unless Next is empty.
+type MovedItemsPage struct {
+	MayHaveAny bool
+	Next       string
+}
+
+// MovedItems searches the log after the position After for an item that has gone to or from a record which has come or gone since then.
+var MovedItems = define("moved items", func(s *scene) (page MovedItemsPage, _ *model.Problem) {
+	if !extractsArrays(s.t.Catalog()) {
+		return page, nil
+	}
+	from, _ := strconv.ParseUint(s.AfterKey, 10, 64) // it is empty, or the Next of the page before
+	if from = max(from, s.After); from < s.Floor() {
+		return MovedItemsPage{MayHaveAny: true}, nil
+	}
+	hasMoved := func(a lens.Address) bool {
+		at := seat.Read(s.View, a.Key).Of(a.Home)
+		return max(at.Stay, at.Left, at.Frozen) > s.After
+	}
+	room := s.budget()
+	for at := range s.entries(from) {
+		for step := range at.Steps() {
+			if op := step.Op; op != nil && op.Move != nil && (hasMoved(op.Address) || hasMoved(op.Move.To)) {
+				return MovedItemsPage{MayHaveAny: true}, nil
+			}
+		}
+		if room.take(len(at.Body)); room.spent() {
+			return MovedItemsPage{Next: fmt.Sprint(at.position())}, nil
+		}
+	}
+	return page, nil
+})
+
+// extractsArrays reports whether any version shows the items of an array as a collection, without which no item can move.
+func extractsArrays(catalog *schema.Catalog) bool {
+	return slices.ContainsFunc(catalog.Entries(), func(e schema.Entry) bool {
+		return e.Version != nil && slices.ContainsFunc(e.Version.Tables, func(t schema.Table) bool { return t.Source != nil && t.Source.Kind == schema.Items })
+	})
+}
 
 // ListsIn returns the lists that the records of a version's plain collections show, at any depth.
 func ListsIn(v *schema.Version) (lists []*schema.Table) {

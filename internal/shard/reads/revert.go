@@ -12,48 +12,112 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// RevertPlan plans the question's Revert for a page of the records after AfterKey. It reads their own histories, and not the log.
+// RevertPlan plans the question's Revert for a page of the records after AfterKey, or for those that it names. It reads their own
+// histories, and not the log.
 var RevertPlan = define("revert plan", func(s *scene) (model.RevertPlan, *model.Problem) {
-	page := model.RevertPlan{Records: []model.Reversal{}}
-	digits, id, _ := strings.Cut(s.AfterKey, "/")
-	table, err := strconv.ParseUint(digits, 10, 32)
-	if err != nil && s.AfterKey != "" {
-		return page, model.BadRequest.With("after must be the next of an earlier page")
-	}
 	s.noteMove()
-	planner, seen := undo.NewPlanner(s.View, s.Revert, s.withoutErased), *s.cursor(s.Head())
-	page.Version = planner.Caller()
-	after := lens.Key{Table: schema.Slot(table), ID: id}
-	room, late, through := s.budget(), s.timer(historyShare), after
-	for key := range s.Keys(after) {
-		if page.Read > 0 && (room.spent() || planner.Work > pageWork || late()) {
-			page.Next = new(fmt.Sprintf("%d/%s", through.Table, through.ID))
-			break
-		}
-		if plan, ok := planner.Plan(key); ok {
-			room.take(len(key.ID))
-			for i := range plan.Edits {
-				plan.Edits[i].Seen = seen
-				room.grow(2 * weighOps(plan.Edits[i].Ops))
-			}
-			for _, left := range plan.Left {
-				room.grow(weigh(left.Was))
-			}
-			page.Records = append(page.Records, plan)
-		}
-		through, page.Read = key, page.Read+1
+	p := &planning{scene: s, planner: undo.NewPlanner(s.View, s.Revert, s.withoutErased), room: s.budget(), isLate: s.timer(historyShare)}
+	p.page = model.RevertPlan{Records: []model.Reversal{}, Version: p.planner.Caller()}
+	var problem *model.Problem
+	if len(s.Revert.Only) > 0 {
+		problem = p.planNamed()
+	} else {
+		problem = p.planPage()
 	}
-	for key, seats := range seat.After(s.View, after) {
-		if page.Next != nil && key.Compare(through) > 0 {
-			break
-		} else if left := s.departure(seats); left.Why != "" {
-			plan := planner.Name(key)
-			plan.Left = []model.LeftAlone{left}
-			page.Records = append(page.Records, plan)
-		}
-	}
-	return page, nil
+	return p.page, problem
 })
+
+// A planning is one page of a plan, as it is made.
+type planning struct {
+	*scene
+	planner *undo.Planner
+	room    pageRoom
+	isLate  func() bool
+	page    model.RevertPlan
+}
+
+func formatKey(key lens.Key) string { return fmt.Sprintf("%d/%s", key.Table, key.ID) }
+
+func parseKey(text string) (_ lens.Key, ok bool) {
+	digits, id, _ := strings.Cut(text, "/")
+	table, err := strconv.ParseUint(digits, 10, 32)
+	return lens.Key{Table: schema.Slot(table), ID: id}, err == nil
+}
+
+func (p *planning) isFull() bool {
+	return p.page.Read > 0 && (p.room.spent() || p.planner.Work > pageWork || p.isLate())
+}
+
+func (p *planning) plan(key lens.Key) {
+	p.page.Read++
+	plan, ok := p.planner.Plan(key)
+	if !ok {
+		return
+	}
+	p.room.take(len(key.ID))
+	for i := range plan.Edits {
+		plan.Edits[i].Seen = *p.cursor(p.Head())
+		p.room.grow(2 * weighOps(plan.Edits[i].Ops))
+	}
+	for _, left := range plan.Left {
+		p.room.grow(weigh(left.Was))
+	}
+	p.page.Records = append(p.page.Records, plan)
+}
+
+func (p *planning) planPage() *model.Problem {
+	after, ok := parseKey(p.AfterKey)
+	if !ok && p.AfterKey != "" {
+		return model.BadRequest.With("after must be the next of an earlier page")
+	}
+	through := after
+	for key := range p.Keys(after) {
+		if p.isFull() {
+			p.page.Next = new(formatKey(through))
+			break
+		}
+		p.plan(key)
+		through = key
+	}
+	for key, seats := range seat.After(p.View, after) {
+		if p.page.Next != nil && key.Compare(through) > 0 {
+			break
+		} else if left := p.departure(seats); left.Why != "" {
+			plan := p.planner.Name(key)
+			plan.Left = []model.LeftAlone{left}
+			p.page.Records = append(p.page.Records, plan)
+		}
+		if since := p.Revert.LeftAfter; since != nil {
+			p.noteDeparture(key, seats, *since)
+		}
+	}
+	return nil
+}
+
+func (p *planning) planNamed() *model.Problem {
+	for i, text := range p.Revert.Only {
+		key, ok := parseKey(text)
+		if !ok {
+			return model.BadRequest.With("only must have the keys of departures")
+		} else if p.isFull() {
+			p.page.Unplanned = p.Revert.Only[i:]
+			break
+		} else if !p.noteDeparture(key, seat.Read(p.View, key), 0) && p.View.Record(key.Table, key.ID).Exists() {
+			p.plan(key)
+		}
+	}
+	return nil
+}
+
+// noteDeparture lists a record if it has left after a position, and reports whether it has.
+func (p *planning) noteDeparture(key lens.Key, seats seat.Seats, after uint64) bool {
+	owner, _ := seats.Owner()
+	hasLeft := !owner.IsHere() && !owner.Erased && owner.Left > after
+	if hasLeft {
+		p.page.Departed = append(p.page.Departed, model.Departure{Key: formatKey(key), To: owner.Pointer, Position: owner.Left})
+	}
+	return hasLeft
+}
 
 // departure describes a record that has left the space since the start of the revert's period, or that may have.
 func (s *scene) departure(seats seat.Seats) (left model.LeftAlone) {

@@ -24,9 +24,13 @@ func (p *Planner) existenceOf(r *record) *existence {
 		return r.existence
 	}
 	stamps, deletes := []*lens.Stamp{&r.Birth}, []bool{(&lens.Record{Cells: r.Start}).Deleted()}
-	for i := range r.Steps {
-		if c := (&lens.Record{Cells: r.Steps[i].Cells}).Last(lens.DeletedSlot); c != nil {
-			stamps, deletes = append(stamps, &r.Steps[i].Stamp), append(deletes, c.Value == lens.True)
+	for _, step := range r.StepsInTurn() {
+		cells := step.Cells
+		if step.HasReturned() { // it has no cell if a later one came back first
+			cells = slices.Concat(step.Written(), cells)
+		}
+		if c := (&lens.Record{Cells: cells}).Last(lens.DeletedSlot); c != nil {
+			stamps, deletes = append(stamps, &step.Stamp), append(deletes, c.Value == lens.True)
 		}
 	}
 	roles := p.roles(stamps)
@@ -53,7 +57,7 @@ func (p *Planner) existenceOf(r *record) *existence {
 			}
 			return e
 		}
-		if shownFrom = stamps[last+undelete].Position; slices.ContainsFunc(r.Steps, func(s resolve.PastStep) bool { return hasReturned(&s) }) {
+		if shownFrom = stamps[last+undelete].Position; slices.ContainsFunc(r.Steps, func(s resolve.PastStep) bool { return s.HasReturned() }) {
 			shownFrom = stamps[last].Position // the work that followed may have come back first
 		}
 	}

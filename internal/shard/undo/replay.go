@@ -41,7 +41,7 @@ func (p *Planner) replayField(r *record, slot *lens.Slot) *replay {
 			steps = append(steps, step)
 		}
 	}
-	isInTurn := slices.IsSortedFunc(steps, compareTurns)
+	isInTurn := slices.IsSortedFunc(steps, resolve.CompareTurns) || y.onlyAdd(steps)
 	if !isInTurn && y.isIndivisible(slot) {
 		steps, isInTurn = y.inTurn(steps), true
 	}

@@ -109,8 +109,9 @@ type RestoreEnd struct {
 	Refill bool `json:"refill,omitempty"`
 	// RevokeAll revokes every token that has been issued so far, but for the caller's.
 	RevokeAll bool `json:"revokeAll,omitempty"`
-	// RevokeScopes serves no part of a space until rules are published, since the catalog's scopes may not be the latest.
-	RevokeScopes bool `json:"revokeScopes,omitempty"`
+	// KeepScopes says that the catalog's scopes are known to be the latest. Without it, no part of a space is served until rules are
+	// published. The command of release 0.4 never asks.
+	KeepScopes bool `json:"keepScopes,omitempty"`
 	// Erasing keeps devices and programs waiting while the caller repeats erasures, until the request comes again without it.
 	Erasing bool `json:"erasing,omitempty"`
 }

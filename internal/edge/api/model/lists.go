@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -38,6 +39,17 @@ func (l *Lists) Add(more Lists) {
 	}
 	l.Revoked, l.Forgotten = latest(l.Revoked, more.Revoked), latest(l.Forgotten, more.Forgotten)
 	l.Orders = WithOrders(WithOrders(l.Orders, more.Orders...), more.LastSetAside)
+}
+
+// IsEmpty reports whether the lists have no revocation, erasure or order.
+func (l *Lists) IsEmpty() bool { return len(l.Revoked)+len(l.Orders)+len(l.Erased) == 0 }
+
+// Without returns the revocations, erasures and orders that some other lists lack.
+func (l *Lists) Without(known *Lists) Lists {
+	rest := Lists{Revoked: maps.Clone(l.Revoked), Erased: Lacking(known.Erased, l.Erased)}
+	maps.DeleteFunc(rest.Revoked, func(subject string, second int64) bool { return known.Revoked[subject] >= second })
+	rest.Orders = slices.DeleteFunc(slices.Clone(l.Orders), func(order SetAside) bool { return slices.Contains(known.Orders, order) })
+	return rest
 }
 
 func latest(seconds, more map[string]int64) map[string]int64 {

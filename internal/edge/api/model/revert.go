@@ -24,6 +24,21 @@ type Revert struct {
 	DryRun bool `json:"dryRun,omitempty"`
 	// After is empty, or the Next of the page before.
 	After string `json:"after,omitempty"`
+	// Only, unless it is empty, has the Key of each [Departure] to plan, in place of a page of the space's records.
+	Only []string `json:"only,omitempty"`
+	// LeftAfter, unless it is nil, asks for the records that have left the space after that position.
+	LeftAfter *uint64 `json:"leftAfter,omitempty"`
+}
+
+// MaxOnly is how many records a [Revert] may name.
+const MaxOnly = 64
+
+// A Departure is a record that has left a space for another.
+type Departure struct {
+	Key string `json:"key"`
+	To  string `json:"to"`
+	// Position is that at which it left.
+	Position uint64 `json:"position"`
 }
 
 // Check returns the problem with a request, or nil.
@@ -33,6 +48,8 @@ func (r *Revert) Check() error {
 		return BadRequest.With("since must be a time after 1970")
 	case !r.Until.IsZero() && !r.Until.After(r.Since):
 		return BadRequest.With("until must be later than since")
+	case len(r.Only) > MaxOnly:
+		return BadRequest.With("only may have at most %d keys", MaxOnly)
 	}
 	return nil
 }
@@ -45,6 +62,9 @@ type RevertPlan struct {
 	// Read counts the records that the page covers.
 	Read uint64  `json:"read"`
 	Next *string `json:"next"`
+	// Departed are those that LeftAfter asks for, or those of Only that are elsewhere. Unplanned are those of Only that did not fit.
+	Departed  []Departure `json:"departed,omitempty"`
+	Unplanned []string    `json:"unplanned,omitempty"`
 }
 
 // A Reversal is what a revert does about one record.

@@ -1,0 +1,13 @@
+# An export dropped or repeated an array's item that changed jobs
+
+**Who found it.** An independent test of the office's tools, by a model.
+
+**How it showed.** A part went to another job while the jobs moved between spaces. The file lacked it or had it twice, and the command exited 0.
+
+**Cause.** The check for that race knew only the entries of lists, which are records.
+
+**Fix.** At its end the export searches the log of each space that has had a move. If an item has gone to or from a record that moved meanwhile, it fails and says why.
+
+**Test.** `TestAnExportFailsIfAnItemOfAnArrayChangesRecordsWhileOneMoves` in `internal/edge/api`.
+
+**Cost.** It may fail although the item was there once, and does so if such a space's log has been trimmed past the export's start in a schema that extracts arrays. Under the finder's load, in which every part does this all the time, no export succeeded. It needs node protocol 22.
