@@ -1694,3 +1694,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [`rules why` failed once the rules' version was retired](rules-why-fails-at-a-retired-version.md)
 - [`sink --once` succeeded without a job that was moving](sink-once-ends-without-a-moving-job.md)
 - [A restore undid erasures and revocations that the file store had never been told of](store-lacks-a-decision-that-stands.md)
+- [The source's copy and a change to its table waited for each other](source-copy-waits-for-its-own-waiter.md)
+- [After a restore, a deleted child kept its row while an edit waited for it](source-deleted-child-waits-for-a-part.md)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -154,8 +155,24 @@ func (c *copying) lock(ctx context.Context) error {
 	if _, err := c.stream.exec(ctx, strings.Join(statements, "; ")).ReadAll(); err != nil {
 		return fmt.Errorf("waiting to read the tables: %w", err)
 	}
-	return c.checkTables(ctx)
+	return c.checkLocked(ctx)
 }
+
+// checkLocked checks the tables from the other connection, which must not wait: whoever is ahead of it may be waiting for the copy.
+func (c *copying) checkLocked(ctx context.Context) error {
+	if _, err := c.conn.Exec(ctx, "SET lock_timeout = '100ms'"); err != nil {
+		return err
+	}
+	err := c.checkTables(ctx)
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == lockNotAvailable {
+		return errGaveWay
+	} else if err == nil {
+		_, err = c.conn.Exec(ctx, "RESET lock_timeout")
+	}
+	return err
+}
+
+const lockNotAvailable = "55P03"
 
 var errGaveWay = errors.New("a change to the tables is waiting for the source's copy, which gives way and begins again")
 
@@ -235,8 +252,9 @@ func (c *copying) sendRows(ctx context.Context, events []event) error {
 	if err := c.send(ctx, events); err != nil {
 		return err
 	}
+	err := c.giveWay(ctx)
 	c.Observer.Copied(c.rows, c.total)
-	return c.giveWay(ctx)
+	return err
 }
 
 // rowsInAnEdit is how many rows of a copy are sent together, if they are of one space.
@@ -244,7 +262,7 @@ const rowsInAnEdit = 256
 
 // unlock checks the tables once more, since a partition can be attached or detached in spite of the locks, and releases them.
 func (c *copying) unlock(ctx context.Context) error {
-	if err := c.checkTables(ctx); err != nil {
+	if err := c.checkLocked(ctx); err != nil {
 		return err
 	} else if err := c.stream.exec(ctx, "COMMIT").Close(); err != nil || c.state.Confirmed == c.point {
 		return err

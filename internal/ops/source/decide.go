@@ -32,7 +32,7 @@ func (c *candidate) decide() *decision {
 	if c.unread != nil {
 		d.wait("its record cannot be read: " + c.unread.Error())
 		return d
-	} else if c.isUndecided || len(c.shadow.Deferred) > 0 || isLifeHeld {
+	} else if c.isUndecided || c.awaitsParts() || isLifeHeld {
 		d.mustWait = c.table.writesBack() && (c.Record != nil || !isLifeHeld)
 		return d
 	}
@@ -47,6 +47,11 @@ func (c *candidate) decide() *decision {
 		d.decideInsertion()
 	}
 	return d
+}
+
+// awaitsParts reports whether the record has yet to get some of the row's changes back after a restore. One that is deleted never will.
+func (c *candidate) awaitsParts() bool {
+	return len(c.shadow.Deferred) > 0 && c.Absence != admin.Deleted && c.Absence != admin.Erased
 }
 
 // mayChange reports whether the record's value of something may replace the row's.

@@ -128,3 +128,20 @@ func TestEditsThatARuleRefusesAfterARestoreCountOnce(t *testing.T) {
 	w.settles()
 	w.selects("14 14 1 1", "SELECT minutes, cable_cm, regexp_count(notes, 'Fitted'), regexp_count(notes, 'Urgent') FROM wo WHERE id = 'hers'")
 }
+
+// The office's change to the part returns after the delete that followed it, and can never be applied.
+func TestAChildThatWasDeletedLosesItsRowThoughAnEditWaitsForIt(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	ana, dir := w.device(1), w.backUp()
+	w.sql("UPDATE part SET qty = 7")
+	w.settles()
+	w.passes()
+	stop()
+	w.restore(dir)
+	must.Get(ana.Space("d1:a").Delete("jobs.parts", "p1"))
+	w.sync(ana)
+	w.follow(w.source())
+	w.selects("", "SELECT id FROM part")
+	w.selects("", "UPDATE shapeshift_source.problems SET retry = now(); SELECT kind FROM shapeshift_source.problems WHERE id = 'p1'")
+}

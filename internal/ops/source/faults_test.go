@@ -42,12 +42,6 @@ type game struct {
 	minutes         map[string]int
 	statuses, words map[string][]string
 	replaced        map[string]bool
-	lastStatus      map[ownStatus]string
-}
-
-type ownStatus struct {
-	device *client.Client
-	job    string
 }
 
 type tablet struct {
@@ -115,9 +109,12 @@ func (g *game) editRecord(t tablet) {
 		status := g.fresh("t")
 		must.Get(space.Update("jobs", id, fields{t.status: status}))
 		g.replaced[fmt.Sprint(job[t.status])], g.statuses[id] = true, append(g.statuses[id], status)
-		// Its own last status is no rival, even while a restore has that held and out of sight.
-		own := ownStatus{t.Client, id}
-		g.replaced[g.lastStatus[own]], g.lastStatus[own] = true, status
+		// A status of its own is no rival while a restore has that held and out of sight.
+		for _, held := range t.Rejected() {
+			if op := held.Ops()[0]; op.ID == id && op.Set[t.status] != nil {
+				g.replaced[fmt.Sprint(op.Set[t.status])] = true
+			}
+		}
 	case 2, 3:
 		must.Get(space.Increment("jobs", id, "minutes", float64(by)))
 		g.minutes[id] += by
@@ -255,7 +252,6 @@ func TestBothSidesEndEqualThroughKillsAMigrationAndARestore(t *testing.T) {
 			g := &game{
 				dice: rand.New(rand.NewPCG(seed, 1)), server: must.Get(postgres.Start(settings...)), jobs: []string{"j1", "j2", "j3", "j4"},
 				minutes: map[string]int{"j1": 10, "j2": 10, "j3": 10, "j4": 10}, statuses: map[string][]string{}, words: map[string][]string{}, replaced: map[string]bool{},
-				lastStatus: map[ownStatus]string{},
 			}
 			t.Cleanup(func() { _ = g.server.Close() })
 			g.world = newFront(t, g.server)

@@ -145,14 +145,18 @@ func TestARenamedTableKeepsItsShadowsAndItsJournal(t *testing.T) {
 	w.shows("d1:b", "jobs", "j3", fields{"title": "Job 3"})
 }
 
-// A blocker has a change to a table wait for the copy, in the middle of that.
+// A blocker has a change to a table wait for the copy, once that has some rows.
 type blocker struct {
 	*world
+	rows    uint64
 	once    *sync.Once
 	changes *sync.WaitGroup
 }
 
-func (b blocker) Copied(_, _ uint64) {
+func (b blocker) Copied(rows, _ uint64) {
+	if rows < b.rows {
+		return
+	}
 	b.once.Do(func() {
 		b.changes.Go(func() { b.sql("ALTER TABLE part ALTER qty TYPE bigint") })
 		b.selects("1", "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'part'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())")
@@ -160,11 +164,15 @@ func (b blocker) Copied(_, _ uint64) {
 }
 
 func TestACopyGivesWayToTheDatabasesOwnWork(t *testing.T) {
-	w := newWorld(t)
-	s, b := w.source(), blocker{w, new(sync.Once), new(sync.WaitGroup)}
-	s.Observer = b
-	w.follow(s)
-	w.hears("gives way")
-	b.changes.Wait()
-	w.settles()
+	for name, rows := range map[string]uint64{"between two tables": 4, "before its last check": 5} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			s, b := w.source(), blocker{w, rows, new(sync.Once), new(sync.WaitGroup)}
+			s.Observer = b
+			w.follow(s)
+			w.hears("gives way")
+			b.changes.Wait()
+			w.settles()
+		})
+	}
 }

@@ -71,8 +71,9 @@ type world struct {
 	client   *admin.Client
 	// migrations is the folder from which devices are built.
 	migrations string
-	// version is that of [world.shows] and [world.writes], and seqs has the latter's numbers.
+	// version is that of [world.shows] and [world.writes], and seqs has the numbers of the latter's writer.
 	version uint32
+	writer  string
 	seqs    map[string]uint64
 
 	mu   sync.Mutex
@@ -80,7 +81,7 @@ type world struct {
 }
 
 func newFront(t *testing.T, server *postgres.Server) *world {
-	w := &world{T: t, migrations: "testdata/migrations", version: 1, seqs: map[string]uint64{}, database: must.Get(server.NewDatabase(t.Context()))}
+	w := &world{T: t, migrations: "testdata/migrations", version: 1, writer: "field", seqs: map[string]uint64{}, database: must.Get(server.NewDatabase(t.Context()))}
 	w.front = httptest.NewServer(&httputil.ReverseProxy{
 		FlushInterval: -1, ErrorLog: log.New(w.Output(), "", 0),
 		ErrorHandler: func(to http.ResponseWriter, _ *http.Request, _ error) { to.WriteHeader(http.StatusBadGateway) },
@@ -245,7 +246,7 @@ func (w *world) writes(space, op, collection, id string, set fields) {
 	w.Helper()
 	w.seqs[space]++
 	edits := []model.Edit{{Seq: w.seqs[space], Ops: []lens.NamedOp{{Op: op, Collection: collection, ID: id, Set: set}}}}
-	if v := must.Get(w.client.Submit(w.Context(), space, model.Edits{Version: w.version, Writer: "field", Edits: edits}))[0]; v.Code != "" {
+	if v := must.Get(w.client.Submit(w.Context(), space, model.Edits{Version: w.version, Writer: w.writer, Edits: edits}))[0]; v.Code != "" {
 		w.Fatal(v.Reason)
 	}
 }
