@@ -8,6 +8,6 @@
 
 **Fix.** It also counts if it meets the conditions of none of that version's tables.
 
-**Test.** [`destroyed.yaml`](../../spec/vectors/lenses/destroyed.yaml), last group.
+**Test.** [`destroyed.yaml`](../../spec/vectors/lenses/destroyed.yaml), seventh group.
 
 **Cost.** The filter is evaluated for each record below a removed entry.

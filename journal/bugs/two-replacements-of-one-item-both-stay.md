@@ -8,6 +8,6 @@
 
 **Fix.** The merge is unsure if both sides have put something in place of the same item. It still has both, and the conflict offers the first writer's list.
 
-**Test.** The last group of [`destroyed.yaml`](../../spec/vectors/lenses/destroyed.yaml).
+**Test.** The group about the lines of an address in [`destroyed.yaml`](../../spec/vectors/lenses/destroyed.yaml).
 
 **Cost.** Two people who each remove one item and add another at that place have a conflict, although they may not have meant a replacement.

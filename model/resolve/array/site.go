@@ -116,8 +116,9 @@ func (r *resolution) endClaims(st *site, id string, after forms) {
 			} else if r.undoes(n, &c, paths, after) || !r.saw(st, paths, &c, false) {
 				form, was, is := r.Family.form(c.slot), r.leaf(st.before, paths, &c), r.leaf(after, paths, &c)
 				r.lose(c.by, r.by, form, paths[form], map[string]any{c.field: was}, map[string]any{c.field: is})
+				return true
 			}
-			return true
+			return !r.keepsHidden(&c, paths, after)
 		}))]
 	}
 }

@@ -76,6 +76,18 @@ func (r *resolution) ownersOfUnshown(st *site, p path) (owners []*field.Actor) {
 	return owners
 }
 
+// keepsHidden reports whether the field that a claim is on, in another form, still holds something inside it that the author's does not give.
+func (r *resolution) keepsHidden(c *claim, paths []path, after forms) bool {
+	if !r.remembers || c.slot == r.slots[r.form].ID || paths[r.form] == nil {
+		return false
+	}
+	v := r.leaf(after, paths, c)
+	if items.Open(v) == nil && list(v) == nil {
+		return false
+	}
+	return items.Hides(v, r.leaf(r.alone(r.form, r.spine(after[r.form], paths[r.form])), paths, c))
+}
+
 // hidesIn is [items.Hides] for an item in a form. The id of a row is no value of its own.
 func (r *resolution) hidesIn(form int, p path, item, implied any) bool {
 	if len(p) == 1 && r.typeOf(form).Keyed && item != nil {

@@ -45,6 +45,8 @@ type Graph struct {
 	indexes []int   // of all the slots
 	sums    [][]int // the forms of each sum, oldest first
 	cutters []*hop
+	// remembers says that some lens keeps what its other side cannot show.
+	remembers bool
 }
 
 type slot struct {
@@ -76,6 +78,7 @@ func NewGraph(slots []Slot, lenses []Lens) *Graph {
 	g := &Graph{slots: make([]slot, len(slots)), initial: make(State, len(slots))}
 	for i, s := range slots {
 		g.slots[i].Slot, g.initial[i], g.indexes = s, s.Initial, append(g.indexes, i)
+		g.remembers = g.remembers || s.Memory
 	}
 	for _, l := range lenses {
 		up := &hop{def: l.Def, up: true, from: l.Older, to: l.Newer, run: l.Up}

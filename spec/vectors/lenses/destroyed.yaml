@@ -237,3 +237,40 @@ vectors:
     - bo v1 updates: {address: "1 Mill Lane, Leeds, LS1, England"}
     - open conflicts: []
     - v1 reads: {address: "11 Mill Lane, Leeds, LS1, England"}
+---
+about: An old app's write keeps a hidden value, and somebody who has seen neither then replaces both.
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {stock: {type: map, of: {qty: int}}, text: string, vans: {type: array, of: {name: string, stock: {type: map, of: {qty: int}}}}}}
+  - version: 2
+    steps:
+      - {add: c.stock.photo, type: string}
+      - {add: c.vans.stock.photo, type: string}
+      - {convert: c.text, to: {body: json}, up: '{"text": text, "style": was.body == null ? "" : was.body.style}', down: body.text}
+given:
+  - office v1 creates: {stock: {seal: {qty: 1}}, text: Leak, vans: [{name: Van, stock: {seal: {qty: 1}}}]}
+  - bo goes offline
+  - cy v2 updates: {stock: {seal: {qty: 1, photo: a.jpg}}, body: {text: Leak, style: bold}, vans: [{name: Van, stock: {seal: {qty: 1, photo: b.jpg}}}]}
+  - ana v1 updates: {stock: {seal: {qty: 2}}, text: Gas leak, vans: [{name: Van, stock: {seal: {qty: 2}}}]}
+vectors:
+  its author is told, and can bring it back:
+    - bo v2 updates: {stock: {seal: {qty: 7}}}
+    - conflicts: [v2 stock over v2 stock, v2 stock over v1 stock]
+    - cy keeps the lost side
+    - v2 reads: {stock: {seal: {qty: 2, photo: a.jpg}}}
+  even if the two agree on all that the old app shows:
+    - bo v2 updates: {stock: {seal: {qty: 2}}}
+    - conflicts: [v2 stock over v2 stock]
+  so it is with what a convert has kept:
+    - bo v2 updates: {body: {text: Small leak, style: ""}}
+    - conflicts: [v2 body over v2 body, v2 body over v1 text]
+    - cy keeps the lost side
+    - v2 reads: {body: {text: Gas leak, style: bold}}
+  and inside an item:
+    - bo v2 updates: {vans: [{name: Van, stock: {seal: {qty: 7}}}]}
+    - conflicts: [v2 vans over v2 vans, v2 vans over v1 vans]
+  another old app that keeps it has a conflict only with the first:
+    - bo v1 updates: {stock: {seal: {qty: 7}}}
+    - conflicts: [v1 stock over v1 stock]
+    - v2 reads: {stock: {seal: {qty: 7, photo: a.jpg}}}
