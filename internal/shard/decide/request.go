@@ -208,6 +208,7 @@ const (
 	revisionTag   = 10 // [Redo.Revision]
 	leftTag       = 12 // [Visit.Left]
 	inheritedTag  = 1  // [Reply.IsInherited]
+	triedTag      = 2  // [Reply.Tried]
 )
 
 // appendFlag appends an empty later field if a flag is set.
@@ -335,6 +336,8 @@ type Reply struct {
 	Work time.Duration
 	// IsInherited says that a visitor's verdict is the one that it has had under another user of its device.
 	IsInherited bool
+	// Tried is the position after which a [MustMove] tried its edit, if the rules judged that. It is 0 from a leader of release 0.4.
+	Tried uint64
 }
 
 // A Search is what the carrier of an edit must find before the edit can be decided. Its addresses all name their homes.
@@ -367,7 +370,10 @@ func (s *Search) read(r *wire.Reader) {
 func (a *Reply) encode() []byte {
 	b := wire.AppendList(make([]byte, 0, 64), a.Outcomes, (*wire.Outcome).Append)
 	b = a.Search.append(wire.AppendUint(wire.AppendUint(b, a.Stop), a.Work.Microseconds()))
-	return appendFlag(b, inheritedTag, a.IsInherited)
+	if b = appendFlag(b, inheritedTag, a.IsInherited); a.Tried > 0 {
+		b = wire.AppendString(wire.AppendUint(b, triedTag), wire.Freeze(wire.AppendUint(nil, a.Tried)))
+	}
+	return b
 }
 
 // DecodeReply decodes the answer of [Method], and keeps the bytes.
@@ -375,7 +381,13 @@ func DecodeReply(encoded []byte) (a Reply, _ error) {
 	r := wire.NewReader(wire.Freeze(encoded))
 	a.Outcomes, a.Stop, a.Work = wire.ReadList(&r, (*wire.Outcome).Read), Stop(r.Uint32()), time.Duration(r.Uint32())*time.Microsecond
 	a.Search.read(&r)
-	later := r
-	a.IsInherited = later.More() && later.Uint() == inheritedTag
+	for later := r; later.More(); {
+		switch tag, field := later.Uint(), later.Text(); tag {
+		case inheritedTag:
+			a.IsInherited = true
+		case triedTag:
+			a.Tried = new(wire.NewReader(field)).Uint()
+		}
+	}
 	return a, r.End()
 }

@@ -14,11 +14,12 @@ import (
 // An edit whose last op has a [lens.Transfer] is a move that a device has queued. It is decided in three steps:
 //
 //  1. The space that has the record tries the edit, as it would any other. If that is not rejected, it changes nothing, and stops with [MustMove].
-//  2. The carrier has the record moved, and sends the edit again with a [Moved] that says how that went.
+//  2. The carrier has the record moved, and sends the edit again with a [Moved] that says how that went. If the record or one below it
+//     has changed since step 1, the rules might now refuse the fields, so that step is taken again first.
 //  3. The edit follows its record, and is applied there. Or else it is rejected for the reason that the move was refused.
 //
 // So neither the move nor the fields take effect if either is refused. Step 3 does not ask the `allow` rules or the quotas again, since the
-// move cannot be taken back. They can still part if a change between steps 1 and 3 makes the fields invalid, or the carrier dies there.
+// move cannot be taken back. They can still part if a change in the new space or a new rule makes the fields invalid, or the carrier dies there.
 
 // Moved says how the move that an edit asks for has ended. The zero Moved is about no edit.
 type Moved struct {
@@ -120,6 +121,9 @@ func (w *work) rejectTransfer(e *edit, problem *lens.Error) (*lens.Error, Stop) 
 	switch {
 	case problem == errMustMove:
 		w.reply.Search = Search{Named: []lens.Address{seat.Rebase(w.lastOp().Address, w.tx.Name(), "")}}
+		if len(w.edit.Ops) > 1 && w.isJudged() {
+			w.reply.Tried = w.position() - 1
+		}
 		return nil, MustMove
 	case problem.Code == lens.RuleUndecided:
 		problem = &lens.Error{Code: lens.RuleRefused, Reason: problem.Reason}

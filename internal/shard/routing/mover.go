@@ -59,7 +59,7 @@ type moveAnswer struct {
 	Refusal              *lens.Error
 	IsMissing, HasParent bool
 	Records, Bytes       int
-	// IsOutdated says that a queued move's record has left since it was found, or that its edit has a verdict.
+	// IsOutdated says that a queued move's record has left since it was found or changed since it was tried, or that its edit has a verdict.
 	IsOutdated bool `json:",omitempty"`
 }
 
@@ -283,7 +283,11 @@ func (m *Mover) family(shard uint32, tx *lead.Tx, order *moveOrder, key lens.Key
 		answer.Refusal = &lens.Error{Code: verdict.Code, Reason: verdict.Reason}
 		return nil, nil
 	}
-	return move.Below(tx.View, lens.Address{Key: key, Home: record.Home}), nil
+	family := move.Below(tx.View, lens.Address{Key: key, Home: record.Home})
+	if answer.IsOutdated = order.Queued.isStale(tx.View, family); answer.IsOutdated {
+		return nil, nil
+	}
+	return family, nil
 }
 
 // carry takes a frozen parcel through the last two steps. If it gives neither a departure nor an obstacle, it has only got further.

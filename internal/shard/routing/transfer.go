@@ -25,6 +25,19 @@ type queuedMove struct {
 	Edit lens.Numbered
 	// Obstacle, unless it is nil, refuses the move unless that has happened already.
 	Obstacle *lens.Error
+	// Tried, unless it is 0, is the position after which the rules allowed the edit's fields.
+	Tried uint64 `json:",omitempty"`
+}
+
+// maxTransferTries bounds how often an edit is tried again because its record has changed. One that never rests must move too.
+const maxTransferTries = 32
+
+// isStale reports whether any of the records that are to move has changed since the edit was tried.
+func (q *queuedMove) isStale(v *space.View, family []lens.Address) bool {
+	return q != nil && q.Tried != 0 && v.Head() > q.Tried && slices.ContainsFunc(family, func(a lens.Address) bool {
+		record := v.Whole(a.Key)
+		return record != nil && record.LastChange() > q.Tried
+	})
 }
 
 // isStopped reports whether a move that has yet to happen must not begin, and says why in the answer.
@@ -40,7 +53,7 @@ func (q *queuedMove) isStopped(v *space.View, order *moveOrder, key lens.Key, s 
 var transferCodes = map[move.Obstacle]lens.Code{move.IDTaken: lens.IDTaken, move.TooLarge: lens.TooLarge, move.OverQuota: lens.QuotaExceeded}
 
 // transfer has the record of the next edit moved, and notes how that has ended. It notes nothing if the edit must be tried again.
-func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
+func (k *carrier) transfer(ctx context.Context, record lens.Address, tried uint64) error {
 	run := &k.rest[0]
 	op, moved, err := k.untriedMove()
 	if err != nil {
@@ -53,6 +66,9 @@ func (k *carrier) transfer(ctx context.Context, record lens.Address) error {
 	k.hasMetMove, k.found = true, nil
 	delete(k.itineraries, run.Space) // its visits to the record are about to fail
 	order := k.orderFor(run, op, places[0].Space)
+	if k.waits < maxTransferTries {
+		order.Queued.Tried = tried
+	}
 	end := func(refusal lens.Error) {
 		moved.Refusal, moved.IsUntried = refusal, false
 		k.moved = moved

@@ -1,6 +1,8 @@
 package routing_test
 
 import (
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -36,4 +38,20 @@ func TestAQueuedMoveWaivesNoRuleForAnotherEditWithItsNumber(t *testing.T) {
 		ana.submit(ana.run(leaves), ana.run(rude))
 		n.expect([]string{n.field(b, "j", "title"), n.field(a, "k", "title")}, []string{"fine", "<nil>"})
 	})
+}
+
+func TestAMoveIsGivenUpIfAChangeOnItsWayMakesItsFieldsInvalid(t *testing.T) {
+	for risk, want := range map[string][]string{"9": {"rule_refused", "<nil>"}, "1": {"ok", "Pump"}} {
+		t.Run(risk, func(t *testing.T) {
+			n, _ := withJobs(t)
+			n.rules(`{name: long, collection: jobs, valid: "risk == null || title == null || size(title) > risk"}`)
+			ana, bo := n.tablet("ana", a), n.tablet("bo", a)
+			// The carrier first asks this after it has tried the edit, and before the record is frozen.
+			race := sync.OnceFunc(func() { n.expect(bo.push(bo.edit(update("j", `"risk": `+risk))), "ok") })
+			ana.CanMove = func(string) bool { race(); return true }
+			verdict := ana.push(queuedMove(ana.edit(update("j", `"title": "Pump"`)), b, false))
+			code, _, _ := strings.Cut(verdict, "@")
+			n.expect([]string{code, n.field(b, "j", "title")}, want)
+		})
+	}
 }
