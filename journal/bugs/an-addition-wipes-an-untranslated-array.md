@@ -11,3 +11,5 @@
 **Test.** [`destroyed.yaml`](../../spec/vectors/lenses/destroyed.yaml), fourth group.
 
 **Cost.** An app that mends an untranslated array gets a conflict. Writes to arrays behind a lens that can fail, and to the outputs of a `convert` or a pattern with several, no longer take the leader's shortcut.
+
+**The fleet's judge** took every value that a cursor had reached as seen, and so refused these conflicts in runs under faults. It now allows one only if the lost side, read through the lenses, leaves the winner's version with an untranslated value besides the one that she typed. [Its test](../../lab/judge/untranslated_test.go) plants the same conflict over a value that does translate. It also allows the doubts about [a wrong view](../correcting-a-misled-write.md), in amended fields alone.

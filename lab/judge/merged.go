@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -46,10 +45,7 @@ func (r *record) judgeSum(writes []change) bool {
 // mayStandAsTyped reports whether a figure may have been typed over one that only a wrong lens showed, and is the true figure or would
 // take the sum below zero. The figures are in one unit, and held has those that the sum has had.
 func (r *record) mayStandAsTyped(c change, typed, base, present float64, held []float64) bool {
-	amendsSum := func(e schema.Entry) bool {
-		return e.Amends() && slices.ContainsFunc(c.slot.Field(), func(form *lens.Slot) bool { return form.ID.Version() == e.Version.Number })
-	}
-	isMisled := c.base != "" && (!c.isIncrement() || c.by.Program) && slices.ContainsFunc(r.t.Catalog().Entries(), amendsSum) &&
+	isMisled := c.base != "" && (!c.isIncrement() || c.by.Program) && isAmended(r.t, c.slot) &&
 		!slices.ContainsFunc(held, func(figure float64) bool { return isNear(figure, base) })
 	return isMisled && (isNear(typed, present) || c.overdraws(present, present+typed-base))
 }

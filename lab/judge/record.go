@@ -132,7 +132,7 @@ func (r *record) judgeConflict(c *conflict) {
 			r.fail("P12", "%v is said to have strayed at the item %s, and has not", lost, c.Item)
 		}
 	case lost == won:
-		if !lost.isDoubtful && !r.isAboutOrphan(lost, c) {
+		if !lost.isDoubtful && !r.isAboutOrphan(lost, c) && !r.mayRestOnWrongView(lost, c) {
 			r.fail("P12", "%v is in doubt, although its bases were what its author saw: %s", lost, r.describeDoubt(lost, c))
 		}
 	case c.Kind == lens.Hidden && c.Item == "":
@@ -140,7 +140,7 @@ func (r *record) judgeConflict(c *conflict) {
 		if won.Kind() != lens.Delete || wasSeen {
 			r.fail("P12", "%v is said to hide %v unseen, and does not: %s", won, lost, r.describeConflict(c))
 		}
-	case !r.mayClash(lost, won) && !r.undoesAgain(won, lost, c):
+	case !r.mayClash(lost, won) && !r.undoesAgain(won, lost, c) && !r.replacesUntranslated(lost, won, c):
 		r.fail("P12", "%v is said to have replaced %v unseen, and has not: %s", won, lost, r.describeConflict(c))
 	}
 }

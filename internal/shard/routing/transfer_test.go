@@ -41,7 +41,7 @@ func TestAQueuedMoveWaivesNoRuleForAnotherEditWithItsNumber(t *testing.T) {
 }
 
 func TestAMoveIsGivenUpIfAChangeOnItsWayMakesItsFieldsInvalid(t *testing.T) {
-	for risk, want := range map[string][]string{"9": {"rule_refused", "<nil>"}, "1": {"ok", "Pump"}} {
+	for risk, want := range map[string][]string{"9": {"rule_refused", "<nil>", "<nil>"}, "1": {"ok", "Pump", "1"}} {
 		t.Run(risk, func(t *testing.T) {
 			n, _ := withJobs(t)
 			n.rules(`{name: long, collection: jobs, valid: "risk == null || title == null || size(title) > risk"}`)
@@ -51,7 +51,7 @@ func TestAMoveIsGivenUpIfAChangeOnItsWayMakesItsFieldsInvalid(t *testing.T) {
 			ana.CanMove = func(string) bool { race(); return true }
 			verdict := ana.push(queuedMove(ana.edit(update("j", `"title": "Pump"`)), b, false))
 			code, _, _ := strings.Cut(verdict, "@")
-			n.expect([]string{code, n.field(b, "j", "title")}, want)
+			n.expect([]string{code, n.field(b, "j", "title"), n.field(b, "j", "risk")}, want)
 		})
 	}
 }
