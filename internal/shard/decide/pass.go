@@ -202,7 +202,7 @@ func (p *pass) decideAll(works []work, isOver func() bool) {
 	for goesOn := true; goesOn && taken < len(p.steps) && (taken < max(p.least, 1) || !isOver()); taken++ {
 		w := p.take(p.steps[taken])
 		goesOn = w.goesOn()
-		p.reply.Stop, p.reply.Search, p.reply.IsInherited = w.reply.Stop, w.reply.Search, w.reply.IsInherited
+		p.reply.Stop, p.reply.Search, p.reply.IsInherited, p.reply.Tried = w.reply.Stop, w.reply.Search, w.reply.IsInherited, w.reply.Tried
 	}
 	for i := range p.tracks {
 		p.end(i)
