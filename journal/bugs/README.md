@@ -1696,3 +1696,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore undid erasures and revocations that the file store had never been told of](store-lacks-a-decision-that-stands.md)
 - [The source's copy and a change to its table waited for each other](source-copy-waits-for-its-own-waiter.md)
 - [After a restore, a deleted child kept its row while an edit waited for it](source-deleted-child-waits-for-a-part.md)
+- [A hidden value is in no conflict once an old app has written beside it](a-hidden-value-loses-its-claim.md)
+- [A queued move is rejected although its job has moved](a-rejected-move-has-moved-its-job.md)

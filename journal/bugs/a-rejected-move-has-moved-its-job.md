@@ -6,7 +6,7 @@
 
 **Cause.** The edit is tried, its record is moved, and its fields are then written there. A change between the first two steps was not noticed.
 
-**Fix.** The old space says at which position it tried the edit, and freezes the record only if neither that nor any below it has changed since. Otherwise the edit is tried again, up to 32 times. This narrows the bug and does not end it: a write in the new space, or a new rule, can still come before the fields. To end it, the fields must be written in the commit in which the record arrives.
+**Fix.** The old space says at which position it tried the edit, and freezes the record only if neither that nor any below it has changed since. Otherwise the edit is tried again, up to 32 times. This narrows the bug and does not end it: a write in the new space, or a new rule, can still come before the fields. The script that found it still fails in that way, since an edit that meets the frozen record follows it. To end it, the fields must be written in the commit in which the record arrives.
 
 **Test.** [`transfer_test.go`](../../internal/shard/routing/transfer_test.go).
 

@@ -6,7 +6,9 @@
 
 **Cause.** The formula is evaluated on the ops that she had seen, but children are found by their present parent.
 
-**Fix.** If her base differs from that figure, and no rejection, restore or amendment can explain it, the sum starts from her base. Where the server cannot be sure of that, there is a conflict that offers her figure. If she has had any edit rejected since her cursor, or holds only a part, the evaluated figure still stands with no conflict.
+**Fix.** If the formula reads other records, and her base differs from its figure with nothing known to explain that, the op has a conflict that offers her figure. If she has had an edit rejected since her cursor, or holds only a part, the evaluated figure still stands with no conflict.
+
+**A wrong step.** We first started the sum from her base, which gives 31 with no conflict. [An older test](../../lab/bugs/sums-and-formulas.test.js) then found a rejected increment in the sum: another space had rejected it as `parted`, and this one never heard. So a space can never rule out a rejection.
 
 **Test.** [`sums_test.go`](../../model/resolve/sums_test.go).
 

@@ -78,8 +78,8 @@ func TestAFigureThatIsTypedAgainWhileTheFirstIsHeldIsAConflict(t *testing.T) {
 	}
 }
 
-// Ana's increment first gives 31, and Bo's changes first give 4,011. To count only his removal gave 11.
-func TestAnIncrementStartsFromTheFigureOnShowAlthoughAChildHasLeft(t *testing.T) {
+// Ana's increment first gives 31, and Bo's changes first give 4,011. The server can count only his removal, which gives 11.
+func TestAnIncrementIsDoubtedIfAChildHasLeftTheFormulaThatItEnds(t *testing.T) {
 	s := story.NewSpace(translator(`{create: jobs, fields: {title: string}}, {create: parts, fields: {cost: int, job: {type: ref, to: jobs, on_delete: cascade}}}`,
 		`{add: jobs.total, type: int, merge: sum, from: parts.cost.sum()}`))
 	part := func(id string, cost int) lens.NamedOp {
@@ -92,6 +92,13 @@ func TestAnIncrementStartsFromTheFigureOnShowAlthoughAChildHasLeft(t *testing.T)
 	must.Get(ana.Edit(2, []lens.NamedOp{{Op: "update", Collection: "jobs", ID: "j", Increment: map[string]float64{"total": 1}}}, false))
 	must.Get(bo.Edit(2, append(update("parts", "q", values{"job": "k"}), part("r", 4000)), false))
 	bo.Sync()
+	ana.Sync()
+	job := lens.Key{Table: s.Translator().Catalog().Version(2).Table("jobs").Slot, ID: "j"}
+	open := s.Record(job.Table, job.ID).Conflicts
+	if len(open) != 1 {
+		t.Fatalf("there are %d conflicts", len(open))
+	}
+	must.Get(ana.Settle(2, job, open[0].ID(), true))
 	ana.Sync()
 	if doc, _ := s.Public.Get(2, "jobs", "j"); number(doc["total"]) != 31 {
 		t.Errorf("the total is %v", doc["total"])
