@@ -158,7 +158,8 @@ test("an item need not come between two that its author's own retry has openly p
       .add({ type: "retry", user: "ana", save: 1 })
       .sync("ana", { status: "k6", ...list(...shown, "k5") }, toAna);
   const undone = told(conflict("bo", "ana", "checks"));
-  story(["k2", "k3", "k4"], undone).finds();
+  story(["k2", "k3", "k4"], undone).sync("bo", {}, undone).finds();
+  story(["k2", "k3", "k4"], undone).sync("bo").finds("untold");
   story(["k2", "k3", "k4"], {}).finds("loss");
   story(["k3", "k2", "k4"], undone).finds("untold");
 });

@@ -73,6 +73,7 @@ export class Losses {
     for (const entry of this.ledger.entries) {
       this.noteReturn(entry, screen);
       if (!this.isWanted(entry)) continue;
+      if (entry.order) this.noteUndoneRoom(entry, screen, step);
       const isShown = entry.order ? this.showsOrder(entry, screen) : screen.shows(entry);
       if (isShown === undefined) continue;
       const isReplayed = this.replayed.has(entry);
@@ -348,6 +349,26 @@ export class Losses {
     return near.some((other) => mayBeApplied(other) && other.delivery.step > step);
   }
 
+  /** A reordering that has an equal rival is not followed. But it is lost, and its author must be told, if the room that it made for a placement has openly gone. */
+  private noteUndoneRoom(placement: Entry, screen: Screen, step: number): void {
+    for (const entry of this.ledger.inTopic(placement)) {
+      if (entry.verb !== "reorder" || this.losses.has(entry)) continue;
+      if (!this.hasUndoneOpenly(placement, entry, screen)) continue;
+      const [since, read] = [this.lastShown.get(placement)!, screen.describe(entry)];
+      const isReplayed = this.replayed.has(entry);
+      this.losses.set(entry, {
+        entry,
+        since,
+        step,
+        read,
+        state: "untold",
+        keys: [],
+        keeps: 0,
+        isReplayed,
+      });
+    }
+  }
+
   /** Reports whether the author of a placement has since undone the reordering that had made room for it, and was shown that conflict. */
   private hasUndoneOpenly(entry: Entry, { user, order }: Entry, screen: Screen): boolean {
     const undone = order!.filter(([a, b]) => screen.isBefore(b, a));
@@ -374,7 +395,6 @@ export class Losses {
       (!knew(entry, other) ||
         other.delivery.hasFailed ||
         this.losses.has(other) ||
-        this.hasUndoneOpenly(entry, other, screen) ||
         (reversesNeighbours(other, entry) &&
           other.order!.every(([a, b]) => screen.isBefore(a, b))));
     // A `keep` that she had not seen reorders too, if it has reversed two of the items by which she placed hers.
