@@ -257,3 +257,28 @@ func TestAStageOfAnEarlierEpochIsDroppedAndNotAnswered(t *testing.T) {
 		t.Errorf("the count is %d, and the release ends with %v", got, err)
 	}
 }
+
+func TestRivalReleasesOfALargeStageSendItOnce(t *testing.T) {
+	const size = 6 << 20
+	s := shardtest.New(t, nil, shardtest.Config{Store: machine.Config{StagePatience: time.Hour}})
+	parts := must.Get(s.Leader.Stage(t.Context(), shardtest.ID, []string{crew}, lead.Staging{Arbiter: "south:crew"}, func(txs []*lead.Tx) error {
+		txs[0].Put(counterRows, "large", strings.Repeat("x", size))
+		return addToAll(txs)
+	}))
+	var sent atomic.Int64
+	s.Intercept = func(proposal []byte) ([]byte, error) {
+		sent.Add(int64(len(proposal)))
+		time.Sleep(50 * time.Millisecond) // a slow link
+		return s.Propose(proposal)
+	}
+	var rivals sync.WaitGroup
+	for range 3 {
+		rivals.Go(func() { // those that lose are told to ask again
+			_, _ = lead.ReleaseMethod.Call(t.Context(), s.Leader, shardtest.ID, lead.Release{Parts: parts, Fate: lead.Affirmed})
+		})
+	}
+	rivals.Wait()
+	if expectCount(t, s, 1); sent.Load() > size*3/2 {
+		t.Errorf("a stage of %d bytes has taken proposals of %d", size, sent.Load())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -121,7 +122,24 @@ func (l *Leader) answerRelease(ctx context.Context, shard uint32, q Release) (st
 	if len(all) == 0 {
 		return struct{}{}, nil
 	}
-	return struct{}{}, busyIfStale(l.proposeAlone(shard, q.Parts[0].Epoch, proposalOf(all)))
+	return struct{}{}, l.proposeReleases(replica, shard, q.Parts[0].Epoch, all)
+}
+
+// proposeReleases fails with [cluster.ErrBusy] if somebody else has released one of the spaces first. The sender, the poll of overdue stages and
+// a waiting round may all try at once. Replicas keep the parts of only one attempt, so the releases that need parts take turns.
+func (l *Leader) proposeReleases(replica *space.Replica, shard uint32, epoch uint64, all []*command.Transaction) error {
+	p := proposalOf(all)
+	if len(p.parts) > 0 {
+		turn, _ := l.releasing.LoadOrStore(shard, new(sync.Mutex))
+		turn.(*sync.Mutex).Lock()
+		defer turn.(*sync.Mutex).Unlock()
+		for _, t := range all {
+			if _, basis, _, err := l.stageOf(replica, spaceID{shard, t.Space}); err != nil || basis.Revision != t.Revision {
+				return cmp.Or(err, cluster.ErrBusy)
+			}
+		}
+	}
+	return busyIfStale(l.proposeAlone(shard, epoch, p))
 }
 
 // Overdue returns the spaces of a shard that have been staged for too long, or none unless this node leads it.
@@ -147,7 +165,7 @@ func (l *Leader) ReleaseOverdue(ctx context.Context, shard uint32, name string) 
 			replica.NoteRuledOut(name)
 		}
 	}
-	return busyIfStale(l.proposeAlone(shard, epoch, proposalOf([]*command.Transaction{stage.Release(basis, takesEffect)})))
+	return l.proposeReleases(replica, shard, epoch, []*command.Transaction{stage.Release(basis, takesEffect)})
 }
 
 // stageOf returns what a space has staged, or nil, and the state in which it has found that.

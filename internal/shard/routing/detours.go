@@ -38,25 +38,33 @@ func detours(v *space.View, a lens.Address, from string) (found []byte) {
 }
 
 // followDetours marks the places that are cut off by their [Place.Detours], unless the token may write there in any case.
+// If it fails, it empties those of which it cannot tell.
 func (k *carrier) followDetours(ctx context.Context, from string, places []Place) error {
-	isCutOff := map[string]bool{"": false}
+	var doubted []*Place
+	var addresses []lens.Address
+	bounds := map[string][2]int{} // of each place's detours among the addresses
 	for i := range places {
 		p := &places[i]
-		if p.IsCutOff || k.CanWrite != nil && k.CanWrite(p.Space) {
+		if len(p.Detours) == 0 || p.IsCutOff || k.CanWrite != nil && k.CanWrite(p.Space) {
 			continue
 		}
-		if _, isKnown := isCutOff[string(p.Detours)]; !isKnown {
-			var addresses []lens.Address
+		doubted = append(doubted, p)
+		if _, isListed := bounds[string(p.Detours)]; !isListed {
+			start := len(addresses)
 			for r := wire.NewReader(string(p.Detours)); r.More(); {
 				addresses = append(addresses, wire.ReadAddress(&r))
 			}
-			above, err := k.Locate(ctx, k.Account, from, addresses...)
-			if err != nil {
-				return err
-			}
-			isCutOff[string(p.Detours)] = slices.ContainsFunc(above, func(p Place) bool { return p.IsCutOff })
+			bounds[string(p.Detours)] = [2]int{start, len(addresses)}
 		}
-		p.IsCutOff = isCutOff[string(p.Detours)]
 	}
-	return nil
+	found, err := k.Locate(ctx, k.Account, from, addresses...)
+	for _, p := range doubted {
+		own := bounds[string(p.Detours)]
+		above := found[own[0]:own[1]]
+		p.IsCutOff = slices.ContainsFunc(above, func(p Place) bool { return p.IsCutOff })
+		if slices.ContainsFunc(above, func(p Place) bool { return p.Space == "" }) {
+			*p = Place{}
+		}
+	}
+	return err
 }

@@ -15,12 +15,17 @@ import (
 // first two steps of follow.go for all of them at once: it finds their records, and then has their own space look for their receipts.
 // The result is an itinerary, which has a visit for each. The carrier cuts the runs where the space that decides them changes, and sends
 // the pieces as it would any runs. An edit that has no visit, or whose visit fails, is followed by itself.
+//
+// Each search has only a part of its step's time, and the itinerary covers the records that it has found by then. So neither the number of
+// spaces nor one that does not answer can keep the first edit from its verdict.
 
 const (
 	// itineraryLife is for how long an itinerary is used, once an edit has been decided under it.
 	itineraryLife = answerAfter
 	// maxFetchRounds is how many generations of new records have their seats fetched ahead.
 	maxFetchRounds = 3
+	// searchesPerStep is how many searches would use up all the time that a step has left.
+	searchesPerStep = 5
 )
 
 // An itinerary says where the late edits that were sent to one space are to be decided.
@@ -29,6 +34,8 @@ type itinerary struct {
 	made   time.Time
 	// decided is the carrier's count of verdicts when it was made.
 	decided int
+	// unreached has the edits whose records were not found in time.
+	unreached map[lens.Numbered]bool
 }
 
 // A trail is the verdicts that other spaces have given a writer's latest edits, and that its own has yet to keep.
@@ -52,7 +59,13 @@ func (k *carrier) itineraryOf(name string) *itinerary {
 func (k *carrier) needsItinerary() bool {
 	run := &k.rest[0]
 	hasMore := run.Count() > 1 || slices.ContainsFunc(k.rest[1:], func(later Run) bool { return later.Space == run.Space })
-	return k.found == nil && hasMore && isOfDevice(run) && k.itineraryOf(run.Space) == nil && k.leader.MayBatch()
+	it := k.itineraryOf(run.Space)
+	return k.found == nil && hasMore && isOfDevice(run) && (it == nil || it.hasRunOut(run, k.decided)) && k.leader.MayBatch()
+}
+
+// hasRunOut reports whether an itinerary has been of use, but does not reach the next edit of a run. Another may then reach further.
+func (it *itinerary) hasRunOut(run *Run, decided int) bool {
+	return len(it.visits) > 0 && it.decided < decided && it.unreached[lens.Numbered{Writer: run.Writer, Seq: run.Seq}]
 }
 
 func isOfDevice(run *Run) bool { return run.Redo == nil && len(run.Drafts) == 0 }
@@ -62,13 +75,14 @@ func (k *carrier) makeItinerary(ctx context.Context) error {
 	name, isForbidden := k.rest[0].Space, k.rest[0].Forbidden
 	late, err := k.survey(ctx, name)
 	var places map[lens.Address]Place
+	fetching, stop := withPartOfTime(ctx, 2)
+	defer stop()
+	hasTime := func() bool { return fetching.Err() == nil }
 	for round := 0; err == nil && len(late) > 0; round++ {
-		if places, err = k.locateLate(ctx, name, late); err != nil {
-			return err
-		}
+		places = k.locateLate(ctx, name, late)
 		hasFetched := false
 		if round < maxFetchRounds && !isForbidden {
-			hasFetched = k.fetchAhead(ctx, name, late, places)
+			hasFetched = k.fetchAhead(ctx, name, late, places, hasTime)
 		}
 		if late, err = k.survey(ctx, name); !hasFetched { // so this survey was made after the seats were found
 			break
@@ -77,10 +91,13 @@ func (k *carrier) makeItinerary(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	it := &itinerary{visits: map[lens.Numbered]decide.Visit{}, made: time.Now(), decided: k.decided}
+	it := &itinerary{visits: map[lens.Numbered]decide.Visit{}, made: time.Now(), decided: k.decided, unreached: map[lens.Numbered]bool{}}
 	for i := range late {
-		if visit, ok := k.visitFor(name, &late[i], places); ok {
-			it.visits[lens.Numbered{Writer: late[i].Writer, Seq: late[i].Seq}] = visit
+		edit := lens.Numbered{Writer: late[i].Writer, Seq: late[i].Seq}
+		if found := k.findAmong(name, &late[i].Search, places); found == nil {
+			it.unreached[edit] = true
+		} else if visit, ok := visitFor(name, &late[i], found); ok {
+			it.visits[edit] = visit
 		}
 	}
 	if k.itineraries == nil {
@@ -107,8 +124,9 @@ func (k *carrier) survey(ctx context.Context, name string) ([]decide.LateEdit, e
 	return survey.Late, err
 }
 
-// locateLate finds every record that some late edits name.
-func (k *carrier) locateLate(ctx context.Context, from string, late []decide.LateEdit) (map[lens.Address]Place, error) {
+// locateLate finds as many as it can, in a part of the time, of the records that some late edits name. Whatever keeps it from one is met
+// again when that edit is followed.
+func (k *carrier) locateLate(ctx context.Context, from string, late []decide.LateEdit) map[lens.Address]Place {
 	var addresses []lens.Address
 	placeOf := map[lens.Address]Place{}
 	for _, edit := range late {
@@ -118,14 +136,16 @@ func (k *carrier) locateLate(ctx context.Context, from string, late []decide.Lat
 			}
 		}
 	}
-	places, err := k.locate(ctx, k.Account, from, k.Subject, 0, addresses)
-	if err == nil {
-		err = k.followDetours(ctx, from, places)
-	}
+	search, stop := withPartOfTime(ctx, searchesPerStep)
+	defer stop()
+	places, _ := k.locate(search, k.Account, from, k.Subject, 0, addresses)
+	search, stop = withPartOfTime(ctx, 2*searchesPerStep)
+	defer stop()
+	_ = k.followDetours(search, from, places)
 	for i := range places {
 		placeOf[addresses[i]] = places[i]
 	}
-	return placeOf, err
+	return placeOf
 }
 
 // findAmong returns the finding of an edit whose records have been located with others, or nil if one of them has not.
@@ -141,7 +161,7 @@ func (k *carrier) findAmong(from string, search *decide.Search, placeOf map[lens
 
 // fetchAhead takes the seats of the records that some late edits create to their parents, and reports whether it has tried any.
 // One that stays behind is fetched when its edit is followed, which also meets any obstacle that lasts.
-func (k *carrier) fetchAhead(ctx context.Context, from string, late []decide.LateEdit, placeOf map[lens.Address]Place) bool {
+func (k *carrier) fetchAhead(ctx context.Context, from string, late []decide.LateEdit, placeOf map[lens.Address]Place, hasTime func() bool) (hasTried bool) {
 	var ways []way
 	births, isListed := map[way][]decide.Birth{}, map[lens.Address]bool{}
 	for i := range late {
@@ -160,19 +180,19 @@ func (k *carrier) fetchAhead(ctx context.Context, from string, late []decide.Lat
 		}
 	}
 	for _, w := range ways {
+		if !hasTime() {
+			break
+		}
+		hasTried = true
 		if k.fetchAll(ctx, w, births[w]) != nil {
 			break
 		}
 	}
-	return len(ways) > 0
+	return hasTried
 }
 
 // visitFor returns the visit of an edit that needs nothing but to be decided where its first record is.
-func (k *carrier) visitFor(from string, late *decide.LateEdit, placeOf map[lens.Address]Place) (_ decide.Visit, ok bool) {
-	found := k.findAmong(from, &late.Search, placeOf)
-	if found == nil {
-		return decide.Visit{}, false
-	}
+func visitFor(from string, late *decide.LateEdit, found *finding) (_ decide.Visit, ok bool) {
 	unfetched, _, _, _ := apartFromParent(&late.Search, found.places)
 	isSpecial := found.isRenumbered || len(found.erased) > 0 || unfetched != nil || found.isTurnedAway()
 	return found.visit(late.Seq < late.Next, late.Next <= 1), (found.Space != from || found.apart) && !isSpecial

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
@@ -30,6 +31,8 @@ const (
 	minSharesAtOnce = 3
 	// slowPause is for how long a submission sends no span after it has met a slow space.
 	slowPause = time.Second
+	// probesPerStep is how many waits for a shard that does not answer would use up all the time that a step has left.
+	probesPerStep = 10
 	// overduePoll is how often a node looks for staged spaces that their senders have left.
 	overduePoll = 250 * time.Millisecond
 )
@@ -112,19 +115,45 @@ func (k *carrier) spanOf(runs []Run) *span {
 // stepsOfSpan returns how many stretches cost as much as a span on so many shards, with one to spare for keeping their readers waiting.
 func stepsOfSpan(shards int) int { return 2*shards + 2 }
 
-// readIsSlow is answered by a shard that has a quorum, about one of its spaces.
+// readIsSlow is answered by a shard that has a quorum, about one of its spaces. One that a split has frozen can neither commit nor rule.
 var readIsSlow = query.Read[string, bool]{
 	Name: "is slow", AtLeader: true, Only: func(string) string { return space.Own },
-	Run: func(r *space.Reader, name string) (bool, error) { return r.IsSlow(name), nil },
+	Run: func(r *space.Reader, name string) (bool, error) {
+		return r.IsSlow(name) || r.Facts().Bounds.Reached(command.Frozen, name), nil
+	},
+}
+
+// isPrompt reports whether every shard of a span answers soon, and is not slow. The sender holds a place among the backlogs of the first
+// run's shard, and staged spaces keep their users waiting, so it must not go on to wait for any other shard. A shard that has not answered is
+// remembered for a moment, so that the submissions in line behind this one need not each find that out.
+func (k *carrier) isPrompt(ctx context.Context, s *span) bool {
+	if slices.ContainsFunc(s.shares, func(own share) bool { return k.wasSilent(own.home.Shard) }) {
+		return false
+	}
+	ctx, stop := withPartOfTime(ctx, probesPerStep)
+	defer stop()
+	areSlow := make([]bool, len(s.shares))
+	k.eachAtOnce(len(s.shares), func(i int) {
+		shard := s.shares[i].home.Shard
+		isSlow, err := Ask(ctx, k.Client, shard, readIsSlow, s.shares[i].runs[0].Seat())
+		if areSlow[i] = isSlow || err != nil; errors.Is(err, context.DeadlineExceeded) {
+			k.silentAt.Store(shard, time.Now())
+		}
+	})
+	return !slices.Contains(areSlow, true)
+}
+
+func (c *Client) wasSilent(shard uint32) bool {
+	at, ok := c.silentAt.Load(shard)
+	return ok && time.Since(at.(time.Time)) < slowPause
 }
 
 // sendSpan returns the outcomes of all of a span's runs, or of none.
 func (k *carrier) sendSpan(ctx context.Context, s *span) ([]wire.Outcome, error) {
 	earlier, last := s.shares[:len(s.shares)-1], &s.shares[len(s.shares)-1]
-	// Only the arbiter can free a staged space whose sender has gone, so none is staged for one that is known to be down, or slow.
 	arbiter := last.runs[0].Seat()
-	if isSlow, err := Ask(ctx, k.Client, last.home.Shard, readIsSlow, arbiter); err != nil || isSlow {
-		return nil, cmp.Or(err, space.ErrSlow)
+	if !k.isPrompt(ctx, s) {
+		return nil, space.ErrSlow
 	}
 	fate, err := lead.Withdrawn, k.stage(ctx, s, arbiter)
 	if err == nil && !slices.ContainsFunc(earlier, share.isUndecided) {

@@ -61,3 +61,11 @@ func (k *carrier) takeTurn(turn Turn, isDue func() bool) error {
 		return k.stepWhile(ctx, func() bool { return isSameQueue() && !isDue() && time.Now().Before(end) })
 	})
 }
+
+// withPartOfTime returns a context that has one of so many parts of the time that ctx has left. It is for work that a submission can do without.
+func withPartOfTime(ctx context.Context, parts time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		return context.WithTimeout(ctx, time.Until(deadline)/parts)
+	}
+	return ctx, func() {}
+}

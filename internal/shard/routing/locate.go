@@ -1,0 +1,183 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A Place is where the seat of an address was found.
+type Place struct {
+	Space string
+	seat.Seat
+	// Exists says that the address has a record, deleted or not.
+	Exists bool
+	// Origin is that of its erasure, if it is erased.
+	Origin erase.Origin `json:",omitzero"`
+	// IsCutOff says that some move on the way there has cut off the writers of the space that it left, or that the first
+	// was before that space met the subject who is looking.
+	IsCutOff bool `json:",omitempty"`
+	// IsRenumbered says that some space on the way there has a [seat.Renumbering] of it.
+	IsRenumbered bool `json:",omitempty"`
+	// Held is what the spaces on the way there hold of the writes of the program that asked: see [decide.HeldElsewhere].
+	Held []byte `json:",omitempty"`
+	// Holders are the spaces that were holding such writes when the record left them. They need not be on the way.
+	Holders []string `json:",omitempty"`
+	// Detours is the result of [detours], if the seat is not in the space that was asked first.
+	Detours []byte `json:",omitempty"`
+
+	// leftFirst is the position at which the seat left the space that was asked first, or 0.
+	leftFirst uint64
+}
+
+// addressOf returns the address of the seat, with its home.
+func (p *Place) addressOf(key lens.Key) lens.Address {
+	return seat.Rebase(lens.Address{Key: key, Home: p.Home}, p.Space, "")
+}
+
+type seatQuestion struct {
+	Space string
+	// Addresses name their homes. They travel as bytes, since a rejected edit's ids need not be text.
+	Addresses []byte
+	// Subject, unless it is empty, has sent an edit to this space.
+	Subject string `json:",omitempty"`
+	// From is the space whose pointers have led here. It is empty in the first question, which is to that space.
+	From string `json:",omitempty"`
+	// Program is the [decide.ProgramOf] for which the question is asked, or 0.
+	Program uint64 `json:",omitempty"`
+}
+
+var readSeats = query.Read[seatQuestion, []Place]{
+	Name: "seats",
+	Only: func(q seatQuestion) string { return q.Space },
+	Run: func(r *space.Reader, q seatQuestion) (places []Place, _ error) {
+		v, in := r.Space(q.Space), wire.NewReader(string(q.Addresses))
+		for in.More() {
+			a := seat.Rebase(wire.ReadAddress(&in), "", q.Space)
+			if q.From != "" {
+				a = seat.Renamed(v, a, q.From)
+			}
+			place := Place{Space: q.Space, Seat: seat.Read(v, a.Key).Of(a.Home)}
+			if place.IsHere() {
+				record := v.Record(a.Table, a.ID)
+				place.Exists = record.Exists() && record.Home == a.Home
+				if place.Exists && q.From != "" && q.From != q.Space {
+					place.Detours = detours(v, a, q.From)
+				}
+				if place.Erased {
+					place.Origin = erase.OriginOf(v, a)
+				}
+				if q.Program != 0 {
+					place.Holders = seat.PastOf(v, a).Holders(q.Program)
+				}
+			} else if q.Program != 0 && place.Bound {
+				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
+			}
+			place.IsCutOff = !place.IsHere() && (!place.Follows || q.Subject != "" && !decide.HadMet(v, q.Subject, place.Left))
+			place.IsRenumbered = seat.IsConverted(a.Home) && len(seat.Departures(v, a.Key)) > 0
+			places = append(places, place)
+		}
+		return places, in.Err()
+	},
+}
+
+// maxHops is how many of one record's pointers are followed before the search begins again. Only records that keep moving can have more.
+const maxHops = 1 << 10
+
+var errTooManyHops = fmt.Errorf("a record is still not found after %d spaces", maxHops)
+
+// Locate follows pointers from a space to the seats of some addresses, which name their homes.
+func (c *Client) Locate(ctx context.Context, account *budget.Account, from string, addresses ...lens.Address) ([]Place, error) {
+	return c.locate(ctx, account, from, "", 0, addresses)
+}
+
+// A pursuit is how far the pointers of one address have been followed.
+type pursuit struct {
+	address lens.Address
+	place   Place
+	hops    int
+	err     error
+}
+
+// locate asks several spaces at a time, and always those of the first addresses that it has yet to find. Even with an error it returns
+// a place for each address. That of one which it has not found has no space.
+func (c *Client) locate(ctx context.Context, account *budget.Account, from, subject string, program uint64, addresses []lens.Address) (places []Place, err error) {
+	all, open := make([]pursuit, len(addresses)), make([]*pursuit, len(addresses))
+	for i := range all {
+		all[i].address, all[i].place.Pointer, open[i] = addresses[i], from, &all[i]
+	}
+	for origin := ""; len(open) > 0; origin = from {
+		groups := byNextSpace(open, c.CallsAtOnce)
+		c.eachAtOnce(len(groups), func(i int) {
+			q := seatQuestion{Space: groups[i][0].place.Pointer, From: origin, Program: program}
+			if q.Space == from {
+				q.Subject = subject
+			}
+			c.hop(ctx, account, q, groups[i])
+		})
+		open = slices.DeleteFunc(open, func(p *pursuit) bool { return p.err != nil || p.place.IsHere() })
+		if ctx.Err() != nil {
+			for _, p := range open {
+				p.err = ctx.Err()
+			}
+			break
+		}
+	}
+	places = make([]Place, len(all))
+	for i := range all {
+		if err = cmp.Or(err, all[i].err); all[i].err == nil {
+			places[i] = all[i].place
+		}
+	}
+	return places, err
+}
+
+// byNextSpace groups some pursuits by the space that they must ask, for the first so many spaces.
+func byNextSpace(open []*pursuit, most int) (groups [][]*pursuit) {
+	indexOf := map[string]int{}
+	for _, p := range open {
+		if i, isListed := indexOf[p.place.Pointer]; isListed {
+			groups[i] = append(groups[i], p)
+		} else if len(groups) < most {
+			indexOf[p.place.Pointer], groups = len(groups), append(groups, []*pursuit{p})
+		}
+	}
+	return groups
+}
+
+// hop asks one space about some pursuits, and takes each a step further or gives it an error.
+func (c *Client) hop(ctx context.Context, account *budget.Account, q seatQuestion, group []*pursuit) {
+	for _, p := range group {
+		q.Addresses = wire.AppendAddress(&p.address, q.Addresses)
+	}
+	var answers []Place
+	err := account.Pace(ctx, budget.Query+budget.Ops(len(group)))
+	if err == nil {
+		answers, err = AskAbout(ctx, c, q.Space, readSeats, q)
+	}
+	for i, p := range group {
+		if p.err = err; err != nil {
+			continue
+		}
+		next := answers[i]
+		next.IsCutOff, next.IsRenumbered = p.place.IsCutOff || next.IsCutOff, p.place.IsRenumbered || next.IsRenumbered
+		next.Held = append(p.place.Held, next.Held...)
+		if next.leftFirst = p.place.leftFirst; p.hops == 0 && !next.IsHere() {
+			next.leftFirst = next.Left
+		}
+		p.place, p.address, p.hops = next, next.addressOf(p.address.Key), p.hops+1
+		if p.hops > maxHops && !next.IsHere() {
+			p.err = errTooManyHops
+		}
+	}
+}
