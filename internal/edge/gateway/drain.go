@@ -12,7 +12,7 @@ import (
 
 const (
 	stoppingReason = "the node is stopping"
-	cutOffReason   = "the node can reach no shard"
+	cutOffReason   = "the node can reach no shard, or waits for its disk"
 
 	// A stopping node lets its devices go in handOverSteps equal groups, so that they do not all arrive together.
 	handOverSteps = 20

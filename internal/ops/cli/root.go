@@ -7,6 +7,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -29,7 +30,9 @@ func Main(adjust ...func(*node.Config)) int {
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := root.ExecuteContext(ctx); err != nil {
+	if err := root.ExecuteContext(ctx); errors.Is(err, errLogIsStuck) {
+		return 1
+	} else if err != nil {
 		fmt.Fprintln(os.Stderr, "shapeshift:", err)
 		return 1
 	}

@@ -30,6 +30,7 @@ const (
 	handOverTimeout = 3 * time.Second // for other nodes to take the lead of this one's shards
 	finishTimeout   = 3 * time.Second // for the requests in progress, after that
 	closeTimeout    = 15 * time.Second
+	logFlushTimeout = 3 * time.Second
 
 	readyPoll = 100 * time.Millisecond
 	// waitingNotice is how often a node that is not ready says why.
@@ -71,7 +72,13 @@ Each flag can also be a variable: --peer-listen is SHAPESHIFT_PEER_LISTEN.`,
 	return cmd
 }
 
-func serve(ctx context.Context, s *settings, logs io.Writer, start StartNode) error {
+func serve(ctx context.Context, s *settings, out io.Writer, start StartNode) (err error) {
+	logs := &logQueue{out: out}
+	defer func() {
+		if !logs.flush(logFlushTimeout) && err != nil {
+			err = fmt.Errorf("%w: %w", errLogIsStuck, err)
+		}
+	}()
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // a lost terminal or log reader is no reason to drop a replica
 	syscall.Umask(0o077)                           // the data is for its owner alone
 	config, err := s.nodeConfig(logs)

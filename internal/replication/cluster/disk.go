@@ -239,6 +239,9 @@ func (n *Node) watchRoom() {
 	}
 }
 
+// Reserve returns how much of a disk must be free for a node to take proposals.
+func Reserve(totalBytes uint64) uint64 { return min(reserveBytes, totalBytes/reserveShare) }
+
 func (n *Node) measureRoom() {
 	usage, err := n.config.FS.GetDiskUsage(n.config.Dir)
 	if err != nil {
@@ -246,7 +249,7 @@ func (n *Node) measureRoom() {
 	}
 	n.noteRoom(usage.AvailBytes)
 	room := int32(roomy)
-	if reserve := min(reserveBytes, usage.TotalBytes/reserveShare); usage.AvailBytes < reserve/2 {
+	if reserve := Reserve(usage.TotalBytes); usage.AvailBytes < reserve/2 {
 		room = full
 	} else if usage.AvailBytes < reserve {
 		room = low

@@ -393,3 +393,18 @@ func TestAVoterThatLaggedIsSentEntriesAfterEveryNodeRestarts(t *testing.T) {
 	f.write(laggard, 1)
 	f.verifyReplicas()
 }
+
+func TestANodeWhoseDiskStallsSendsItsClientsElsewhereUntilItAnswers(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, stalled, _ := f.roles(0)
+	f.disks[stalled].hang.Lock()
+	resume := sync.OnceFunc(f.disks[stalled].hang.Unlock)
+	defer resume()
+	f.write(leader, 1)
+	f.awaitUnready(stalled, "disk does not answer")
+	if !f.node(stalled).IsCutOff() {
+		t.Error("the node keeps its devices")
+	}
+	resume()
+	f.eventually(f.node(stalled).Ready)
+}

@@ -350,7 +350,7 @@ func (n *Node) answerMirror(context.Context, struct{}) (mirror, error) {
 // gatherMirrors applies rule 3.
 func (n *Node) gatherMirrors() (longest mirror, ok bool) {
 	// An old map names the wrong holders. A shard that has a leader has passed the fence, which waits for any newer map.
-	if n.Serving() != nil {
+	if !n.hearsALeader() {
 		return longest, false
 	}
 	m, epoch := n.layout.Load(), n.Identity().Epoch

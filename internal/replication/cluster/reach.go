@@ -18,7 +18,10 @@ const (
 	shardsAskedAtOnce = 8
 )
 
-var errCutOff = errors.New("no shard has a leader that this node can reach")
+var (
+	errCutOff  = errors.New("no shard has a leader that this node can reach")
+	errStalled = errors.New("this node's disk does not answer, or is completely full")
+)
 
 // reach knows whether the node can serve anything at all. Its own replicas usually tell it so. One that has none, or
 // none with a leader, asks other nodes.
@@ -67,19 +70,42 @@ func (r *reach) tick(n *Node) {
 	}
 }
 
-// Serving returns nil unless the node has lately been unable to serve any shard.
+// Serving returns nil unless the node has lately been unable to serve any shard, or its disk has stalled while other nodes serve.
 func (n *Node) Serving() error {
-	if silence, _ := n.outOfTouch(); silence >= cutOffTicks {
+	if !n.hearsALeader() {
 		return errCutOff
+	} else if n.isStalled() {
+		return errStalled
 	}
 	return nil
 }
 
-// IsCutOff reports whether the node can neither serve any shard nor reach the nodes that could. Its clients are then better off elsewhere.
+func (n *Node) hearsALeader() bool {
+	silence, _ := n.outOfTouch()
+	return silence < cutOffTicks
+}
+
+// isStalled reports whether the node waits for its disk. It can then neither read its replicas nor take a new map, although it answers pings.
+func (n *Node) isStalled() bool { return isClosed(n.formed) && n.storage.isStalled.Load() }
+
+// followsAnother reports whether some group is led by another node, to which this one's clients could go.
+func (n *Node) followsAnother() bool {
+	if !isClosed(n.formed) {
+		return false
+	}
+	for group := range len(n.layout.Load().Groups) {
+		if leader := n.groups[group].route.hop.Load().leader; leader != "" && leader != n.config.Advertise {
+			return true
+		}
+	}
+	return false
+}
+
+// IsCutOff reports whether the node can neither serve any shard nor reach the nodes that could, or its disk has stalled. Its clients are then better off elsewhere.
 // They are not while the shards only lack leaders, and to move them all would take the time that the elections need.
 func (n *Node) IsCutOff() bool {
 	_, isolation := n.outOfTouch()
-	return isolation >= cutOffTicks
+	return isolation >= cutOffTicks || n.isStalled()
 }
 
 func (n *Node) outOfTouch() (silence, isolation int) {

@@ -316,6 +316,8 @@ func (w *worker) queryWithin(ctx context.Context, limit time.Duration, req []byt
 func (w *worker) peek(_ context.Context, req []byte) ([]byte, error) { return w.ask(0, req) }
 
 func (w *worker) ask(generation uint64, req []byte) ([]byte, error) {
+	w.node.storage.readers.Add(1)
+	defer w.node.storage.readers.Add(-1)
 	answer, err := w.applier.Query(generation, req)
 	if err == replica.ErrNotHere && w.applier.Damage() != nil {
 		w.reportDamage()

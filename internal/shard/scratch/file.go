@@ -9,7 +9,8 @@
 //     holds for a damaged disk too, and for a list whose blocks have been given to another.
 //   - Nothing on the disk can be read without its [Key], which is only in memory. To forget the key erases the strings.
 //   - The file has no name, so it ends with the process.
-//   - It grows to at most a third of the disk that nothing else uses, and is emptied once it is larger than the disk that is left.
+//   - It grows to at most a third of the disk that nothing else uses, and is emptied once it is larger than the disk that is left. Neither
+//     counts the node's [cluster.Reserve], so the file gives way before the node refuses a write.
 package scratch
 
 import (
@@ -21,6 +22,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 )
 
 const (
@@ -35,9 +38,9 @@ var ErrFull = errors.New("the scratch file is full")
 
 // A File is a temporary file. It is safe for concurrent use.
 type File struct {
-	dir       string
-	available func() (bytes uint64, _ error) // on the disk
-	written   atomic.Int64
+	dir     string
+	usage   func() (vfs.DiskUsage, error)
+	written atomic.Int64
 
 	mu        sync.Mutex
 	volume    *volume // nil while the file is empty
@@ -53,16 +56,14 @@ type volume struct {
 
 // New returns a file in a directory. It has no room until the first call of [File.Fit].
 func New(dir string) *File {
-	return &File{dir: dir, available: func() (uint64, error) {
-		usage, err := vfs.Default.GetDiskUsage(dir)
-		return usage.AvailBytes, err
-	}}
+	return &File{dir: dir, usage: func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(dir) }}
 }
 
 // Fit sets the file's bound from the disk that is available, and no higher than so many bytes. Call it every second or so.
 // It reports whether it has had to empty the file, which loses every list.
 func (f *File) Fit(maxBytes int64) (isEmptied bool) {
-	available, _ := f.available() // a disk that does not answer has no room
+	usage, _ := f.usage() // a disk that does not answer has no room
+	available := usage.AvailBytes - min(usage.AvailBytes, cluster.Reserve(usage.TotalBytes))
 	own := uint64(f.Bytes())
 	f.mu.Lock()
 	f.maxBlocks = int(min((available+own)/diskShare, uint64(maxBytes)) / blockBytes)

@@ -11,13 +11,15 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // onDisk returns a file of at most so many blocks, on a disk that has as many available as the result says.
 func onDisk(t *testing.T, blocks int64) (_ *File, available *uint64) {
 	f, available := New(t.TempDir()), new(uint64(1<<30))
-	f.available = func() (uint64, error) { return *available, nil }
+	f.usage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: *available}, nil }
 	f.Fit(blocks * blockBytes)
 	t.Cleanup(f.Close)
 	return f, available
@@ -118,5 +120,20 @@ func TestAfterAFailedWriteNoneIsTriedUntilTheNextFit(t *testing.T) {
 	f.Fit(10 * blockBytes)
 	if room, _ := f.Room(); room != 9*blockBytes {
 		t.Errorf("it then has room for %d bytes", room)
+	}
+}
+
+func TestTheFileLeavesTheNodesReserveAlone(t *testing.T) {
+	const reserve = 100 * blockBytes
+	f, _ := onDisk(t, 0)
+	usage := vfs.DiskUsage{TotalBytes: 5 * reserve, AvailBytes: reserve + 6*blockBytes}
+	f.usage = func() (vfs.DiskUsage, error) { return usage, nil }
+	if f.Fit(1 << 30); f.maxBlocks != 2 {
+		t.Fatalf("of six blocks above the reserve it may take %d", f.maxBlocks)
+	}
+	must.Get(write(f, "a"))
+	usage.AvailBytes = reserve
+	if !f.Fit(1<<30) || f.Bytes() != 0 {
+		t.Errorf("it keeps %d bytes although the node is about to refuse writes", f.Bytes())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -232,5 +233,23 @@ func TestADiscardedShardLeavesNoTableForTheScrubOfItsSuccessor(t *testing.T) {
 	must.Do(t, s.Discard(1))
 	if left := must.Get(s.tablesOf(1)); len(left) > 0 {
 		t.Errorf("%d tables are left", len(left))
+	}
+}
+
+func TestATableThatIsCutShortWhileItIsOpenIsDamaged(t *testing.T) {
+	disk := filled(t)
+	path, _ := tableOfShardOne(disk)
+	var isCut atomic.Bool
+	s, _, err := openOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == path && isCut.Load() {
+			return io.EOF
+		}
+		return nil
+	})))
+	must.Do(t, err)
+	defer s.Close()
+	isCut.Store(true)
+	if _, _, err := s.db.Get(append(shardKey(1, KindLog), Number(0)...)); !errors.Is(classify(err), cluster.ErrCorrupt) {
+		t.Errorf("a read fails with %v", err)
 	}
 }

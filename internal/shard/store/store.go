@@ -94,7 +94,7 @@ func Open(config Config) (*Store, error) {
 	config.setDefaults()
 	s := &Store{config: config, scrubs: rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes), open: map[uint32]*Shard{}}
 	s.nextCompaction.Store(new(compaction))
-	s.disk, s.cache = newPacedDisk(config.FS, runtime.GOMAXPROCS(0)), newBlockCache(config.CacheBytes)
+	s.disk, s.cache = newPacedDisk(wholeTables{config.FS}, runtime.GOMAXPROCS(0)), newBlockCache(config.CacheBytes)
 	defer s.cache.Unref() // the database keeps it
 	s.options = s.pebbleOptions()
 	var err error
