@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 )
@@ -54,7 +55,14 @@ func (c *Client) BackupShard(ctx context.Context, shard int) (io.ReadCloser, err
 	if err != nil {
 		return nil, err
 	}
-	return response.Body, nil
+	return backupBody(response), nil
+}
+
+// backupSilence is for how long the node that sends a backup may say nothing, however ready it seems.
+const backupSilence = 2 * time.Minute
+
+func backupBody(response *http.Response) io.ReadCloser {
+	return watchedBody{response.Body, backupSilence, func() { _ = response.Body.Close() }} // which fails the read
 }
 
 // BeginRestore claims an empty cluster for a backup, or says how far it has got with that backup.
@@ -75,7 +83,7 @@ func (c *Client) BackupFile(ctx context.Context, hash string, generation uint64,
 	if err != nil {
 		return nil, 0, err
 	}
-	return response.Body, response.ContentLength, nil
+	return backupBody(response), response.ContentLength, nil
 }
 
 // RestoreFile sends what BackupFile gave, as RestorePart does.
@@ -127,7 +135,7 @@ func (c *Client) postFile(ctx context.Context, target, contentType, path string)
 	}
 	defer file.Close()
 	node := c.node.Load()
-	response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], http.MethodPost, target, contentType, file)
+	response, err := c.try(ctx, node, http.MethodPost, target, contentType, file)
 	if err != nil {
 		c.node.CompareAndSwap(node, node+1)
 		return err

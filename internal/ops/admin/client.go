@@ -86,7 +86,7 @@ func (c *Client) persistWith(
 	deadline := time.Now().Add(c.Patience)
 	for tries, delay := 1, firstPause; ; tries, delay = tries+1, min(2*delay, longestPause) {
 		node := c.node.Load()
-		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, contentType, bytes.NewReader(data))
+		response, err := c.try(ctx, node, method, path, contentType, bytes.NewReader(data))
 		if err == nil {
 			err = read(response)
 		}
@@ -123,7 +123,21 @@ func IsTooLarge(err error) bool {
 // errNoAnswer is any failure of the connection. They have too many forms to list.
 var errNoAnswer = errors.New("no answer")
 
-func (c *Client) try(ctx context.Context, base, method, path, contentType string, body io.Reader) (*http.Response, error) {
+// try sends a request to one node, under a [watch].
+func (c *Client) try(ctx context.Context, node uint32, method, path, contentType string, body io.Reader) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	w := &watch{c, node, cancel}
+	defer w.wait()()
+	response, err := c.send(ctx, c.urlOf(node), method, path, contentType, body)
+	if err != nil {
+		cancel(nil)
+		return response, err
+	}
+	response.Body = guardedBody{response.Body, w}
+	return response, nil
+}
+
+func (c *Client) send(ctx context.Context, base, method, path, contentType string, body io.Reader) (*http.Response, error) {
 	address := strings.TrimSuffix(base, "/") + path
 	request, err := http.NewRequestWithContext(ctx, method, address, body)
 	if err != nil {

@@ -1,8 +1,10 @@
 package admin_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
@@ -83,5 +86,46 @@ func TestAConnectionThatBreaksIsTriedAgain(t *testing.T) {
 	client := &admin.Client{URLs: []string{server.URL}, Patience: time.Minute}
 	if got, err := admin.Post[int](t.Context(), client, "/", nil); got != 42 || err != nil {
 		t.Errorf("got %d, %v after %d tries", got, err, tries.Load())
+	}
+}
+
+// freezing returns the URL of a node that sends the start of each answer, and does not say whether it is ready.
+func freezing(t *testing.T, start string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if start != "" && r.URL.Path != "/readyz" {
+			fmt.Fprint(w, start)
+			w.(http.Flusher).Flush()
+		}
+		<-r.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestAFrozenNodeIsLeftForOneThatIsReady(t *testing.T) {
+	for name, start := range map[string]string{"before it answers": "", "in the middle of its answer": `{"head":`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			client := &admin.Client{URLs: []string{freezing(t, start), freezing(t, start), answering(t, new(atomic.Int64))}, Patience: time.Millisecond}
+			if catalog, err := client.Catalog(ctx); catalog.Head != 5 {
+				t.Errorf("got %+v, %v", catalog, err)
+			}
+		})
+	}
+}
+
+func TestABackupWhoseNodeFreezesFailsAndGoesOnAtAnother(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client := &admin.Client{URLs: []string{freezing(t, "half"), answering(t, new(atomic.Int64))}}
+	for _, wantsError := range []bool{true, false} {
+		body := must.Get(client.BackupShard(ctx, 0))
+		if _, err := io.ReadAll(body); (err != nil) != wantsError || ctx.Err() != nil {
+			t.Fatalf("the backup has ended with %v", err)
+		}
+		must.Do(t, body.Close())
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 )
@@ -32,7 +31,7 @@ func (c *Client) Export(ctx context.Context, space string, version uint32) iter.
 		}
 		defer response.Body.Close()
 		if response.Header.Get(pulseHeader) != "" {
-			response.Body = watchedBody{response.Body, func() { cancel(errSilent) }}
+			response.Body = watchedBody{response.Body, feedSilence, func() { cancel(errSilent) }}
 		}
 		for in := newLineReader(response); ; {
 			var line struct {
@@ -51,15 +50,4 @@ func (c *Client) Export(ctx context.Context, space string, version uint32) iter.
 			}
 		}
 	}
-}
-
-// A watchedBody calls giveUp if a read gets nothing for as long as a feed may be silent.
-type watchedBody struct {
-	io.ReadCloser
-	giveUp func()
-}
-
-func (b watchedBody) Read(into []byte) (int, error) {
-	defer time.AfterFunc(feedSilence, b.giveUp).Stop()
-	return b.ReadCloser.Read(into)
 }
