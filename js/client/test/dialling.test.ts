@@ -1,6 +1,8 @@
 // How a device finds a live node, and spares a busy one.
 
 import { expect, test, vi } from "vitest";
+import { Route } from "../src/sync/route.js";
+import { SILENT } from "../src/sync/socket.js";
 import { launch } from "./support/device.js";
 import { close, pass, scripted } from "./support/script.js";
 
@@ -46,6 +48,28 @@ test("a device leaves a silent zone for the node that answered", async () => {
     true,
     [third.url, third.url],
   ]);
+});
+
+test("devices seldom try only the nodes of one zone, although the app lists them zone by zone", () => {
+  const urls = Array.from({ length: 30 }, (_, i) => `http://${"abc"[Math.floor(i / 10)]}${i}`);
+  const routes = Array.from({ length: 2000 }, () => new Route(urls));
+  const stuck = routes.filter((route) => route.candidates.every((url) => url.includes("//a")));
+  expect(stuck.length).toBeLessThan(40); // one is expected
+});
+
+test("a race that has failed is followed by one among other nodes", () => {
+  const route = new Route(Array.from({ length: 30 }, (_, i) => `http://${i}.example`));
+  const tried = route.candidates;
+  route.failedRace();
+  route.next({ cause: SILENT, reason: "" }, false);
+  expect(route.candidates.filter((url) => tried.includes(url)).length).toBeLessThan(2);
+});
+
+test("a device whose token is refused shows the next to another node", () => {
+  const route = new Route(url);
+  const first = route.url;
+  route.next({ cause: "needs_auth", reason: "it has expired" }, false);
+  expect(route.url).not.toBe(first);
 });
 
 test("a device is quiet for as long as a busy node asks", async () => {

@@ -38,6 +38,8 @@ interface Described {
   items: WeakMap<StoredConflict, Conflict | undefined>;
 }
 
+type Step = Parameters<Store["transact"]>[0];
+
 export class Conflicts {
   /** By space, table and id, the records of the list's conflicts. */
   private described = new Map<string, Described>();
@@ -48,6 +50,8 @@ export class Conflicts {
   private stale = true;
   /** Some pending settlement hid a conflict when the list was made. */
   private hasSettlements = false;
+  /** The steps that will share the next commit. */
+  private batch?: { steps: Step[]; committed: Promise<void> };
 
   constructor(
     private readonly store: Store,
@@ -167,15 +171,29 @@ export class Conflicts {
         row.kind === STRAY || this.share(row.won.stamp) < this.share(row.lost.stamp)
           ? "lost"
           : "won",
-      dismiss: () => this.store.transact((tx) => hideConflict(tx, row)),
+      dismiss: () => this.commit((tx) => hideConflict(tx, row)),
       keep: async (side) => {
         const edit = await this.keep(row, side);
         // The edit is safe, and a notice that stays can be dismissed.
-        await this.store.transact((tx) => endNotice(tx, row)).catch(() => {});
+        await this.commit((tx) => endNotice(tx, row)).catch(() => {});
         return edit;
       },
     };
     return withLazy(conflict, "current", current);
+  }
+
+  /** Commits a step with the others that come at the same time. A screen reads the whole list after each commit. */
+  private commit(step: Step): Promise<void> {
+    const steps: Step[] = [];
+    this.batch ??= {
+      steps,
+      committed: Promise.resolve().then(() => {
+        this.batch = undefined;
+        return this.store.transact((tx) => steps.forEach((each) => each(tx)));
+      }),
+    };
+    this.batch.steps.push(step);
+    return this.batch.committed;
   }
 
   /**
@@ -196,7 +214,7 @@ export class Conflicts {
     const space = placeOf(this.store.rows, row);
     if (row.unapplied && side === "lost") {
       const edit = await this.settle(row, space, true);
-      await this.store.transact((tx) => dismissKept(tx, row));
+      await this.commit((tx) => dismissKept(tx, row));
       return edit;
     }
     const there = side === "lost" && row.kind === STRAY && this.findItem(row, space);
