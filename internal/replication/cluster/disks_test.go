@@ -408,3 +408,26 @@ func TestANodeWhoseDiskStallsSendsItsClientsElsewhereUntilItAnswers(t *testing.T
 	resume()
 	f.eventually(f.node(stalled).Ready)
 }
+
+func TestAShardMovesOffFullDisksWhileWritesWait(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.write(0, 1)
+	for i := range 3 {
+		f.disks[i].full.Store(true)
+		f.awaitStatus("a full disk", func(s cluster.Status) bool { return s.Nodes[i].Problem == "disk nearly full" })
+	}
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	f.replace(0, 3)
+	fresh := f.node(3)
+	for range 3 {
+		writers.Go(func() { // these are too large to share an append with the next change of members
+			if _, err := f.put(f.context(), fresh, 0, 1<<20); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	f.awaitStatus("the new node to lead", func(s cluster.Status) bool { return s.Placement[0].Leader == address(3) })
+	f.replace(1, 4)
+	f.awaitGone(1)
+}
