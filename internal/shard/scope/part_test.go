@@ -1,6 +1,8 @@
 package scope_test
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"runtime"
 	"strings"
@@ -321,4 +323,32 @@ func TestADownloadIsNotResumedForAnotherUser(t *testing.T) {
 	tablet.signIn(nil)
 	tablet.sync()
 	expect(t, "his jobs", tablet.ids("jobs"), strings.Join(his, " "))
+}
+
+func TestAReturnGainsOnConnectionsThatCarryOnlyAPartOfIt(t *testing.T) {
+	const jobs, jobBytes = 300, 2000
+	for isSliced, connectionBytes := range map[bool]int{false: 200 << 10, true: 20 << 10} {
+		r := newRig(t, machine.Config{})
+		ana := r.device("ana", nil)
+		r.dispatch(`create jobs first {"assignee": "ana"}`)
+		ana.sync()
+		ana.isSliced = isSliced
+		for i := range jobs {
+			notes := make([]byte, jobBytes*3/4)
+			must.Get(rand.Read(notes))
+			r.dispatch(fmt.Sprintf(`create jobs j%d {"assignee": "ana", "notes": %q}`, i, base64.StdEncoding.EncodeToString(notes)))
+		}
+		for connections := 0; ana.Cursor < r.head() && connections < jobs; connections++ {
+			frames := ana.pull().Frames
+			whole := 0
+			for rest := frames[:min(len(frames), connectionBytes)]; ; whole++ {
+				var err error
+				if _, rest, err = wire.NextFrame(rest); err != nil {
+					break
+				}
+			}
+			ana.take(frames, whole)
+		}
+		expect(t, "jobs", len(strings.Fields(ana.ids("jobs"))), jobs+1)
+	}
 }

@@ -33,8 +33,6 @@ var ErrBuilding = errors.New("the index of the space's scopes is being built")
 type Tuning struct {
 	// A step of a download has about StepBytes of records, and an answer AnswerBytes of frames, from at most so many Items.
 	StepBytes, AnswerBytes, Items int
-	// ChangeBytes is about the most that go in one change. More go as a download which keeps the device's copy.
-	ChangeBytes int
 	// Events is how much history each label keeps at least.
 	Events int
 	// ForgetEvery, unless it is 0, has every so many reads lose their index.
@@ -42,9 +40,9 @@ type Tuning struct {
 }
 
 // Stress takes the rare paths all the time. A node uses it if its environment has LAB_SCOPE_STRESS, which is for the lab's checks.
-var Stress = Tuning{StepBytes: 200, AnswerBytes: 400, Items: 5, ChangeBytes: 600, Events: 8, ForgetEvery: 23}
+var Stress = Tuning{StepBytes: 200, AnswerBytes: 400, Items: 5, Events: 8, ForgetEvery: 23}
 
-var usual = Tuning{StepBytes: 128 << 10, AnswerBytes: 512 << 10, Items: 4096, ChangeBytes: 1 << 20, Events: 512}
+var usual = Tuning{StepBytes: 128 << 10, AnswerBytes: 512 << 10, Items: 4096, Events: 512}
 
 // A Pool holds the indexes of one node. Over its bound it drops standby indexes, then takes the bodies from those that were read longest
 // ago, and then drops those whole. Only the index that was read last may stay beyond the bound, without bodies, since its space

@@ -74,8 +74,9 @@ func (s *sender) sendChange() (ok bool) {
 	return true
 }
 
+// isRoundSmall reports whether the changes fit in one step. A larger frame might outlast every connection, and only a whole one is kept.
 func (s *sender) isRoundSmall() bool {
-	return !s.isRoundCut && len(takeBytes(s.changes, s.tuning.ChangeBytes)) == len(s.changes)
+	return !s.isRoundCut && len(takeBytes(s.changes, s.stepBytes)) == len(s.changes)
 }
 
 // takeBytes returns the first items, up to the one with which they reach a size.
