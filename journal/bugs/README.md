@@ -1698,3 +1698,18 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, a deleted child kept its row while an edit waited for it](source-deleted-child-waits-for-a-part.md)
 - [A hidden value is in no conflict once an old app has written beside it](a-hidden-value-loses-its-claim.md)
 - [A queued move is rejected although its job has moved](a-rejected-move-has-moved-its-job.md)
+- [A log that took no more froze its node](blocked-log-freezes-a-node.md)
+- [Commands waited for a paused node, and a backup did so for ever](commands-wait-for-a-paused-node.md)
+- [Conflicts over smaller values had no bound](conflicts-of-smaller-values-have-no-bound.md)
+- [A device stayed at a node whose clock was wrong](device-stays-at-a-wrong-clock.md)
+- [A device waited for minutes behind a silent zone](device-waits-behind-a-silent-zone.md)
+- [Devices stayed at a node whose disk hung or was completely full](devices-stay-at-a-stalled-disk.md)
+- [Late edits to scattered records never got a verdict](late-edits-are-located-all-at-once.md)
+- [Releases of a large stage undid each other](releases-undo-each-other.md)
+- [A device with a part never finished on brief connections](return-of-a-part-keeps-no-progress.md)
+- [The scratch file took the disk's reserve, and all writes stopped](scratch-file-stops-all-writes.md)
+- [Settling many conflicts cost their square](settling-conflicts-costs-their-square.md)
+- [A shard could not move off nearly full disks](shard-cannot-leave-full-disks.md)
+- [Pushes across a lost shard stopped backlogs for a healthy one](span-waits-for-a-lost-shard.md)
+- [A split stopped a space on another shard](split-stops-a-space-on-another-shard.md)
+- [A table that was cut short stopped its shard](table-cut-short-stops-a-shard.md)

@@ -132,3 +132,19 @@ func TestConflictsOverLargeValuesAreBounded(t *testing.T) {
 	r.expect([]int{open, len(r.kept())}, []int{int(quota.Default.Conflicts())/(2*size) + 1, saves - 1 - open})
 	r.expect(ana.push(ana.edit(update("j", `"risk": 1`))), fmt.Sprint(saves+2))
 }
+
+func TestConflictsOverManySmallerValuesAreBounded(t *testing.T) {
+	const size, saves = quota.LargeValueBytes - 100, 650
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	rivals := []*tablet{ana, r.tablet("bo")}
+	for i := range saves {
+		if rivals[i%2].push(rivals[i%2].edit(update("j", text("title", i, size)+", "+text("address", i, size)))); i%50 == 49 {
+			r.Fold(crew)
+		}
+	}
+	if open, most := r.conflicts("j"), int(quota.Default.Conflicts())/(2*size)+2*50; open > most || len(r.kept()) == 0 {
+		t.Errorf("%d conflicts are open, and at most %d should be", open, most)
+	}
+}

@@ -2,7 +2,7 @@
 //
 // Nothing is measured in a pass of its own. The leader knows the bytes of a space's pages, and has an upper bound on the size of
 // each record. It reads a record only if that bound is over the quota, so an edit is never rejected for an estimate of a record.
-// Conflicts count only against large values: see [Quotas.Conflicts].
+// Conflicts have a quota of their own: see [Quotas.CountsAgainstConflicts].
 package quota
 
 import (
@@ -31,10 +31,11 @@ var Default = Quotas{Record: 16 << 20, Space: 4 << 30, Subject: 1 << 30, Rejecte
 
 // What things count for besides their own bytes: their rows, and their memory.
 const (
-	RunBytes   = 256
-	OpBytes    = 64
-	KeptBytes  = 512
-	SpaceBytes = 16 << 10
+	RunBytes      = 256
+	OpBytes       = 64
+	KeptBytes     = 512
+	ConflictBytes = 128
+	SpaceBytes    = 16 << 10
 )
 
 // Adds reports whether any op can make a record larger. An edit that cannot is never rejected for a quota, since deleting
@@ -92,8 +93,23 @@ func (q *Quotas) RecordFull(id string) *lens.Error {
 	return exceeded("record %.60q holds its quota of %d bytes with its lists; delete some items, or clear a field", id, q.Record)
 }
 
-// LargeValueBytes is the size from which a value cannot be written to a record whose conflicts are full.
-const LargeValueBytes = 16 << 10
+const (
+	// LargeValueBytes is the size from which the values of one op cannot be written to a record whose conflicts are full.
+	LargeValueBytes = 16 << 10
+	// crowdedConflicts is how many records' quotas a space's conflicts must fill before small ops are checked too. To check one means
+	// reading its record's conflicts, which would slow a busy space whose records each have a few.
+	crowdedConflicts = 8
+)
+
+// CountsAgainstConflicts reports whether one of an edit's ops must find room among its record's conflicts, in a space that stores so many bytes of those.
+func (q *Quotas) CountsAgainstConflicts(ofSpace uint64, ops []lens.Op, index int, effects []lens.Effect) bool {
+	bytes := 0
+	for _, w := range ops[index].Writes {
+		bytes += len(w.Value)
+	}
+	opens := func(e lens.Effect) bool { return e.Op == index && len(e.Overwrote)+len(e.Opened) > 0 }
+	return ops[index].Settle == nil && (bytes >= LargeValueBytes || Reaches(ofSpace, crowdedConflicts*q.Conflicts()) && slices.ContainsFunc(effects, opens))
+}
 
 // Conflicts returns the quota for the values in one record's open conflicts. They cannot be dropped, and a node reads them all at once.
 func (q *Quotas) Conflicts() uint64 {
@@ -103,9 +119,9 @@ func (q *Quotas) Conflicts() uint64 {
 	return 2 * max(q.Record, Default.Record)
 }
 
-// ConflictsFull returns the rejection of a large value for a record with some conflicts, or nil if they leave room.
+// ConflictsFull returns the rejection of an op on a record with some conflicts, or nil if they leave room.
 func (q *Quotas) ConflictsFull(id string, conflicts []lens.Conflict) *lens.Error {
-	var bytes uint64
+	bytes := uint64(len(conflicts)) * ConflictBytes
 	for i := range conflicts {
 		for _, set := range slices.Concat(conflicts[i].Lost.Sets, conflicts[i].Won.Sets) {
 			bytes += uint64(len(set.Value))

@@ -139,7 +139,7 @@ func (p *Page) unpackConflicts() (all []encodedConflict, size int) {
 	var c wire.KeyedConflict
 	for l := range p.layers {
 		for author, packed := range p.view.sections(l) {
-			data, err := packed.AppendUnpacked(nil, wire.MaxUnpackedBytes)
+			data, err := packed.AppendUnpacked(nil, packed.Size) // releases up to 0.4 stored sections of any size
 			p.view.Unreadable(err)
 			size += len(data)
 			for rest := wire.Freeze(data); rest != "" && p.view.Err() == nil; {

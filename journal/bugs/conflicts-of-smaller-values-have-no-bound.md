@@ -1,0 +1,13 @@
+# Conflicts over smaller values had no bound
+
+**Found** by an independent test at the limits of load, data and disk, by a model.
+
+**How it showed.** Two programs overwrote each other's 30 fields of just under 16 KiB. After about 1,500 saves the record had a gibibyte of open conflicts, the leader had taken 9 GiB, and the record could no longer be deleted, erased or folded.
+
+**Cause.** The quota for a record's conflicts applied only to an op with a single value of 16 KiB. A fold then stored a section that was larger than the node would unpack.
+
+**Fix.** The quota applies to an op whose values have 16 KiB together. Once a space stores eight times the quota, it applies to any op that opens a conflict, and each conflict counts for 128 bytes besides its values. To check every such op in every space would be simpler, but it reads the record's conflicts, and a busy crew opens thousands a second. A stored section is now unpacked whatever its size, since it is the node's own.
+
+**Tests.** `TestConflictsOverManySmallerValuesAreBounded` in `internal/shard/decide`, and those of `internal/shard/quota`.
+
+**Cost.** In a space with over 256 MiB of conflicts, each edit that opens another reads its record. An edit that finds no room is rejected as `quota_exceeded` and kept, so it can be retried.
