@@ -26,6 +26,13 @@ var ErrNotArrived = errors.New("the file has not arrived")
 // downloadPatience is how long a download may bring nothing before it goes on at another node.
 const downloadPatience = 15 * time.Second
 
+const (
+	// outagePatience is how long after its last bytes a download goes on trying. It would otherwise lose them at each break of its link.
+	outagePatience = time.Minute
+	// outagePause is the wait once every node has failed.
+	outagePause = 250 * time.Millisecond
+)
+
 // OpenFile returns a file of the space, from the device or else from the server. A file of a space that is followed then stays in the cache:
 // see [Config.FileCacheBytes]. A read fails rather than give other bytes than the reference names. ctx covers the reads too.
 func (s *Space) OpenFile(ctx context.Context, ref string) (io.ReadCloser, error) {
@@ -101,7 +108,8 @@ func (c *Client) endReading(hash string) {
 	}
 }
 
-// A fileDownload reads a file from the server. It goes on from where it was, until every node in turn has failed to bring any more.
+// A fileDownload reads a file from the server. It goes on from where it was, until no node has brought any more for a while.
+// One that has had no bytes gives up once every node has failed, so a device that is offline says so at once.
 type fileDownload struct {
 	ctx   context.Context
 	space *Space
@@ -111,7 +119,8 @@ type fileDownload struct {
 	received int64
 	sum      hash.Hash
 	node     int
-	failures int // since the last bytes came
+	failures int       // since the last bytes came
+	heard    time.Time // when those came
 	failure  error
 
 	body  io.ReadCloser
@@ -142,7 +151,18 @@ func (d *fileDownload) resume() error {
 
 func (d *fileDownload) hasGivenUp() bool {
 	d.node, d.failures = d.node+1, d.failures+1
-	return d.ctx.Err() != nil || d.failures > len(d.space.client.config.Network.URLs)
+	if d.failures <= len(d.space.client.config.Network.URLs) {
+		return d.ctx.Err() != nil
+	} else if time.Since(d.heard) > outagePatience {
+		return true
+	}
+	select {
+	case <-time.After(outagePause):
+		return false
+	case <-d.ctx.Done():
+	case <-d.space.client.closed.Done():
+	}
+	return true
 }
 
 func (d *fileDownload) request(node string) (isFinal bool, _ error) {
@@ -183,7 +203,7 @@ func (d *fileDownload) Read(b []byte) (int, error) {
 		if d.received += int64(n); d.received == d.file.Size && hex.EncodeToString(d.sum.Sum(nil)) != d.file.Hash {
 			d.failure = errors.New("the bytes that came do not have the file's hash")
 		} else if n > 0 {
-			d.failures = 0
+			d.failures, d.heard = 0, time.Now()
 			return n, nil
 		} else if err != nil && d.hasGivenUp() {
 			d.failure = fmt.Errorf("the download was cut off: %v", err)

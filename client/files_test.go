@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
@@ -140,4 +143,43 @@ func TestAnErasedRecordTakesItsFileOffTheDevice(t *testing.T) {
 			must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, jobs, "a", 1, model.Erase{}))
 		}
 	}
+}
+
+// A breakingConn breaks once it has carried so many bytes.
+type breakingConn struct {
+	net.Conn
+	left   int
+	broken func()
+}
+
+func (c *breakingConn) Read(b []byte) (int, error) {
+	if c.left == 0 {
+		c.broken()
+		return 0, errors.Join(io.ErrUnexpectedEOF, c.Close())
+	}
+	n, err := c.Conn.Read(b[:min(len(b), c.left)])
+	c.left -= n
+	return n, err
+}
+
+func TestADownloadOutlastsTheBreaksOfItsLink(t *testing.T) {
+	t.Parallel()
+	w, data := worldWithFiles(t), photo(1, 1<<20)
+	ana, s := w.open(w.config(1, client.NewMemory()))
+	ref := attach(ana, s, "a", data)
+	w.syncsOnce(ana)
+	var refusals atomic.Int32
+	config := w.config(1, client.NewMemory())
+	config.Network.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if refusals.Add(-1) >= 0 {
+			return nil, errors.New("the link is down")
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &breakingConn{conn, 400_000, func() { refusals.Store(3) }}, nil
+	}
+	_, there := w.open(config)
+	w.hasFile(there, ref, data)
 }

@@ -241,3 +241,14 @@ func TestAFormSavesBesideJSONOfTheGreatestDepth(t *testing.T) {
 	must.Get(saveWhole(s, job(s), fields{"title": "Pump"}))
 	w.holds(s, jobs, "j", fields{"title": "Pump", "extra": deep})
 }
+
+func TestNullForAnAbsentFieldOfAMapsMemberIsNoChange(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, `{create: jobs, fields: {title: string, valves: {type: map, fields: {state: string, note: string}}}}`)
+	_, s := w.open(w.config(1, client.NewMemory()))
+	must.Get(s.Create(jobs, "j", fields{"valves": fields{"inlet": fields{"state": "open"}}}))
+	edit, _, err := s.Save(jobs, job(s), fields{"title": "Pump", "valves": fields{"inlet": fields{"state": "open", "note": nil}}})
+	if must.Do(t, err); fmt.Sprint(edit.Ops()[0].Set) != "map[title:Pump]" {
+		t.Errorf("the save writes %v", edit.Ops()[0].Set)
+	}
+}

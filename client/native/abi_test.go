@@ -305,3 +305,20 @@ func TestAnIntegerThatWouldBeRoundedIsRefused(t *testing.T) {
 		t.Errorf("one that reads back as it was given is refused: %v", err)
 	}
 }
+
+func TestANewEntryOfAFormGetsItsFormulas(t *testing.T) {
+	dir := t.TempDir()
+	for i, step := range []string{"{create: jobs, fields: {parts: {type: list, of: {qty: int, extra: json}}}}", "{add: jobs.parts.pence, type: int, from: qty * 250}"} {
+		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, step), 0o600))
+	}
+	bundle := must.Get(json.Marshal(must.Get(migration.Catalog(dir)).Bundle(2)))
+	given := config{Level: level, Path: filepath.Join(t.TempDir(), "device"), Bundle: string(bundle), URLs: []string{"http://127.0.0.1:0"}, Offline: true}
+	h := newHost(t)
+	h.ask(`{"id":1,"do":"open","config":`+string(must.Get(json.Marshal(given)))+"}", "null")
+	h.ask(`{"id":2,"do":"edit","space":"a:b","ops":[{"op":"create","collection":"jobs","id":"j","set":{"parts":[{"id":"old","qty":1}]}}]}`, `{"key"`)
+	const shown = `{"id":"j","parts":[{"id":"old","qty":1,"extra":null,"pence":250}]}`
+	const saved = `{"id":"j","parts":[{"id":"old","qty":1,"extra":null,"pence":null},{"id":"new","qty":2,"extra":{"a":null},"pence":null}]}`
+	h.ask(`{"id":3,"do":"save","space":"a:b","ops":[{"op":"update","collection":"jobs","id":"j","shown":{"fields":`+shown+`},"unchanged":`+shown+`,"set":`+saved+`}]}`, `{"key"`)
+	h.ask(`{"id":4,"do":"get","space":"a:b","collection":"jobs","record":"j"}`,
+		`{"fields":{"id":"j","parts":[{"extra":null,"id":"old","pence":null,"qty":1},{"extra":{"a":null},"id":"new","pence":500,"qty":2}]}`)
+}

@@ -9,12 +9,14 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A device is a client and its file.
 type device struct {
-	client *client.Client
-	file   *client.File
+	client  *client.Client
+	file    *client.File
+	version *schema.Version // the app's
 }
 
 func (c *call) open() (any, error) {
@@ -46,6 +48,11 @@ func (c *call) open() (any, error) {
 	}
 	if d.client, err = client.Open(config); err != nil {
 		return nil, err
+	}
+	for _, v := range config.Bundle.Versions {
+		if v.Number == config.Bundle.Version {
+			d.version = v
+		}
 	}
 	c.port.mu.Lock()
 	defer c.port.mu.Unlock()

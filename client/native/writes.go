@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A written is an edit that is on disk, and for a save the record from which the next one starts.
@@ -38,7 +39,7 @@ func writing(write func(*call) (written, error)) func(*call) (any, error) {
 func (c *call) edit() (written, error) {
 	named := make([]lens.NamedOp, len(c.Ops))
 	for i, o := range c.Ops {
-		named[i] = lens.NamedOp{Op: o.Op, Collection: o.Collection, ID: o.ID, Parent: o.Parent, Set: o.fields(), Increment: o.Increment, Recount: o.Recount}
+		named[i] = lens.NamedOp{Op: o.Op, Collection: o.Collection, ID: o.ID, Parent: o.Parent, Set: c.fieldsOf(&o), Increment: o.Increment, Recount: o.Recount}
 		if o.Shown != nil {
 			named[i].Base, named[i].View = o.Shown.Fields, o.Shown.View
 		}
@@ -51,7 +52,7 @@ func (c *call) save() (written, error) {
 		return written{}, &failure{badRequest, "a save is one update that only sets fields, with the record that was shown"}
 	}
 	o := c.Ops[0]
-	e, next, err := c.space().Save(o.Collection, *o.Shown, o.fields())
+	e, next, err := c.space().Save(o.Collection, *o.Shown, c.fieldsOf(&o))
 	return written{e, &next}, err
 }
 
@@ -61,13 +62,66 @@ func (o *op) isSave() bool {
 	return onlySets && o.Shown != nil && o.ID == o.Shown.ID()
 }
 
-// fields returns Set, with whatever the user has left alone spelled as it was shown.
-func (o *op) fields() map[string]any {
+// fieldsOf returns an op's Set, with whatever the user has left alone spelled as it was shown.
+func (c *call) fieldsOf(o *op) map[string]any {
 	if o.Shown == nil || o.Unchanged == nil {
 		return o.Set
 	}
 	fields, _ := respell(o.Shown.Fields, o.Unchanged, o.Set).(map[string]any)
-	return maps.Clone(fields)
+	shown := map[string]bool{}
+	for _, each := range c.Ops {
+		if each.Shown != nil {
+			collectIDs(each.Shown.Fields, shown)
+		}
+	}
+	return sparing{c.version, shown}.object(o.Collection, "", fields, false)
+}
+
+func collectIDs(v any, ids map[string]bool) {
+	object, _ := v.(map[string]any)
+	items, _ := v.([]any)
+	if id, ok := object["id"].(string); ok {
+		ids[id] = true
+	}
+	for _, inner := range slices.AppendSeq(slices.Clip(items), maps.Values(object)) {
+		collectIDs(inner, ids)
+	}
+}
+
+// sparing leaves the null fields out of the entries that were not shown, as a host's create does. Its types have null for
+// a field that the app has not given, which may start from a formula.
+type sparing struct {
+	version *schema.Version
+	shown   map[string]bool // by id
+}
+
+// object returns a copy of the fields of a record whose paths have a prefix.
+func (s sparing) object(collection, prefix string, fields map[string]any, isNew bool) map[string]any {
+	table, result := s.version.Table(collection), maps.Clone(fields)
+	for name, v := range fields {
+		path := prefix + name
+		inner, isObject := v.(map[string]any)
+		entries, isArray := v.([]any)
+		switch {
+		case table == nil:
+		case table.Field(path) != nil:
+			if v == nil && isNew {
+				delete(result, name)
+			}
+		case isObject:
+			result[name] = s.object(collection, path+".", inner, isNew)
+		case isArray:
+			entries = slices.Clone(entries)
+			for i, entry := range entries {
+				if entry, ok := entry.(map[string]any); ok {
+					id, _ := entry["id"].(string)
+					entries[i] = s.object(collection+"."+path, "", entry, !s.shown[id])
+				}
+			}
+			result[name] = entries
+		}
+	}
+	return result
 }
 
 // respell undoes what a host's types do to a value, such as giving null for a field that is missing, which would be saved as a change.

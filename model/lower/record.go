@@ -211,6 +211,9 @@ func (b *builder) write(g given) error {
 		w.Value, w.Items = b.give(g.Slot, base, raw.Decode(), doubtful, b.op.Create && !isShown)
 	}
 	hasBase := isShown || isSaid
+	if seen := b.shape.Display(g.Field, base, b.born); hasBase && b.isForm() && !b.Program && !g.HasItems() && items.Equal(g.Def.Type, seen, raw.Decode()) {
+		w.Value = lens.Encoded(seen) // an app's types may spell an object's absent field as null
+	}
 	if hasBase && (w.Value == lens.Encoded(b.shape.Display(g.Field, base, b.born)) || w.Value == value.Null && base == nil && !g.Def.Required) {
 		// A required field shows a zero in place of nothing, so to write that zero can be a change.
 		standsIn := base == nil && g.Def.Required && !b.isForm() && !shown.Untranslated

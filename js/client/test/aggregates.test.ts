@@ -280,3 +280,20 @@ test("a sum of decimals is exact", () => {
     long.add(decimalKeys(term) as string, 1);
   expect(long.total()).toBe("9007199254740992.99999999999999999999");
 });
+
+test("items that have become a collection are grouped and joined by their parent", async () => {
+  const schema = inline(
+    "{create: jobs, fields: {title: string, parts: {type: array, of: {qty: int}}}}",
+    "{extract: jobs.parts, into: parts, parent: job_id}",
+  );
+  const { jobs, parts } = (await launch(2, { schema })).db.space(SPACE);
+  await jobs.create({ id: "j", title: "Valve" });
+  for (const qty of [3, 7]) await parts.create({ job_id: "j", qty });
+  expect(parts.aggregate({ by: "job_id", sum: "qty" })).toMatchObject([
+    { by: { job_id: "j" }, sum: { qty: 10 } },
+  ]);
+  expect(parts.list({ with: { job: [jobs, "job_id"] } }).map(({ job }) => job.title)).toEqual([
+    "Valve",
+    "Valve",
+  ]);
+});

@@ -1,11 +1,12 @@
 // A store that a later release has written is refused, and left as it was. One of the format before is converted.
 
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { open } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { FORMAT } from "../src/store/layout.js";
-import { intercept, launch } from "./support/device.js";
-import { fernhollow } from "./support/schemas.js";
+import { startCluster } from "./support/cluster.js";
+import { intercept, launch, until } from "./support/device.js";
+import { fernhollow, MIGRATIONS } from "./support/schemas.js";
 
 async function contentsOf(storage) {
   const opened = await storage.open();
@@ -67,4 +68,15 @@ test("a full store of format 5 opens, and is converted with the first commit tha
   isFull = false;
   await inspections.update("a", { title: "Pump" });
   expect([db.pending.length, (await deviceIn(storage)).format]).toEqual([2, FORMAT]);
+});
+
+test("a full store of format 5 connects, since to sign in as the same user needs no commit", async () => {
+  const full = intercept(await ofFormat5(), () =>
+    Promise.reject(new DOMException("no room", "QuotaExceededError")),
+  );
+  const { url, stop } = await startCluster("--migrations", MIGRATIONS);
+  onTestFinished(stop);
+  await launch(1, { storage: full, url });
+  const office = await launch(1, { url });
+  await until(office.db, () => !!office.inspections.get("a"));
 });

@@ -13,12 +13,10 @@ import { MIGRATIONS } from "./support/schemas.js";
 
 const CORE = join(import.meta.dirname, "../src/core.ts");
 /** The target is 90,000, which the core misses. This only keeps it from growing unnoticed. */
-const MAX_GZIPPED_BYTES = 130_300;
+const MAX_GZIPPED_BYTES = 133_000;
 
 /** Only an app that finds a store of release 0.1 loads this. */
 const CONVERTER = "../upgrade/index.js";
-/** And only one that meets a restore, regains access, moves a record or outstays its node loads this. */
-const RARE = "./rare.js";
 
 test("the core bundles for a browser, within its size", async () => {
   const options = { bundle: true, minify: true, write: false, format: "esm" } as const;
@@ -29,7 +27,7 @@ test("the core bundles for a browser, within its size", async () => {
     entryPoints: [join(dist, "core.js")],
     nodePaths: [join(CORE, "../../../node_modules")],
     metafile: true,
-    external: [CONVERTER, RARE],
+    external: [CONVERTER],
     ...options,
   });
   const unexpected = Object.keys(metafile.inputs).filter((path) =>
@@ -39,18 +37,20 @@ test("the core bundles for a browser, within its size", async () => {
   expect(gzipSync(outputFiles[0].contents).length).toBeLessThan(MAX_GZIPPED_BYTES);
 });
 
-test("a browser needs to fetch no more code, not even for files, unless it has a store to convert or a server has just answered", async () => {
+test("a browser needs to fetch no more code, not even for files, unless it has a store to convert", async () => {
   const { exports } = createRequire(CORE)("../package.json");
   const entryPoints = [join(CORE, "..", basename(exports["."].browser, ".js") + ".ts")];
   const options = { bundle: true, splitting: true, write: false, format: "esm" } as const;
   const { outputFiles } = await build({
     entryPoints,
     outdir: scratchDir(),
-    external: [CONVERTER, RARE],
+    external: [CONVERTER],
     ...options,
   });
   expect(outputFiles.map(({ text }) => text.includes("/v1/files"))).toEqual([true]);
   expect(outputFiles[0].text.match(/.{8}\.\.\/upgrade\/.*/g)).toEqual([`import("${CONVERTER}");`]);
+  // A browser may never repeat an import that has failed, so no other may stand between an edit and the server.
+  expect(outputFiles[0].text.match(/\bimport\(".*"\)/g)).toEqual([`import("${CONVERTER}")`]);
 });
 
 const APP = `

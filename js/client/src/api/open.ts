@@ -15,6 +15,7 @@ import {
   initialize,
   isOfRelease01,
   SPACES,
+  raiseFormat,
 } from "../store/layout.js";
 import { repair } from "../store/repair.js";
 import { withRoom } from "../store/room.js";
@@ -65,6 +66,7 @@ export async function openWith<C extends SchemaTypes<C>>(
       initialize(tx, randomName());
       tx.put(BUNDLES, bundleKey(version, own.fingerprint), { version, versions });
       for (const space of spaces) keep(tx, space);
+      raiseFormat(tx);
     }).catch(unlessFull);
     await credentials.signIn().catch(unlessFull);
     await loadTables(store);

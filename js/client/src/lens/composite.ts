@@ -38,7 +38,8 @@ export function compileComposites(shapes: Shape[]): Shape[] {
     const refers = ({ refs, list }: Shape) => !list && refs?.some((r) => r.table === first.slot);
     const referrers = kind === "entity" ? shapes.filter(refers) : [];
     const types: Record<string, Type> = { ...first.fields[0]?.def.type.of?.fields };
-    for (const path of [parent, position]) if (path) types[path] = { kind: "json" };
+    if (parent) types[parent] = { kind: "string" };
+    if (position) types[position] = { kind: "int" };
     const field = ([path, type]: [string, Type]) => ({ path, keys: [path], def: { type } });
     const fields = kind === "items" ? Object.entries(types).map(field) : first.fields;
     const shape = { ...first, name, fields: fields as ShapeField[], sources, referrers };

@@ -8,7 +8,7 @@
 import { entry } from "../base/data.js";
 import { encodeUtf8 } from "../base/platform.js";
 import { PAGE_BYTES, type SqlRow } from "./pages.js";
-import { CREATE_ROWS, type Query, type SqlValue } from "./sql-setup.js";
+import { CREATE_ROWS, type Query, type SqlDriver, type SqlValue } from "./sql-setup.js";
 
 export type StoredRow = [bucket: string, key: string, value: SqlValue];
 export type Statement = [text: string, parameters: SqlValue[]];
@@ -35,12 +35,11 @@ const UNPADDED = `SELECT rowid AS at, bucket, key, value FROM shapeshift_rows
   WHERE rowid > ? AND typeof(value) = 'blob' AND length(value) >= ${MIN_PADDED_BYTES}
   AND length(CAST(bucket || key AS BLOB)) <= ${MAX_NAME_LENGTH} ORDER BY rowid LIMIT ${ROWS_PER_STATEMENT}`;
 
+const HAS_SPARE = "SELECT name FROM sqlite_master WHERE name = 'shapeshift_spare'";
 const REWRITE = [
-  "CREATE TABLE shapeshift_spare AS SELECT * FROM shapeshift_rows",
   "DROP TABLE shapeshift_rows",
   CREATE_ROWS,
   "INSERT INTO shapeshift_rows SELECT * FROM shapeshift_spare",
-  "DROP TABLE shapeshift_spare",
 ];
 
 export class Tables {
@@ -109,8 +108,14 @@ export class Tables {
   }
 
   /** Writes the table of small rows anew. The pages that it had are zeroed. */
-  async rewrite(): Promise<void> {
-    for (const statement of REWRITE) await this.query(statement);
+  async rewrite(driver: SqlDriver): Promise<void> {
+    await this.query("CREATE TABLE shapeshift_spare AS SELECT * FROM shapeshift_rows");
+    // If reads share this connection, none may fall between the statements.
+    const isShared = driver.querySync?.(HAS_SPARE, []).length;
+    for (const statement of REWRITE)
+      if (isShared) driver.querySync!(statement, []);
+      else await this.query(statement);
+    await this.query("DROP TABLE shapeshift_spare");
   }
 
   /** Reports whether `rewrite` removes all old copies, and is worth it: VACUUM also shrinks a file that has much free. */

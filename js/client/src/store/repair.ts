@@ -6,11 +6,12 @@
 import { equal, isPlain } from "../base/data.js";
 import { randomName } from "../base/random.js";
 import { isUnreadable, UNREADABLE, type Row, type RowWrite } from "../storage/storage.js";
+import type { Readable } from "./buckets.js";
 import { keep, markDamaged } from "./copies.js";
 import { CATALOG, COUNTERS, DEVICE, device, DISMISSED, dropIndexes, initialize } from "./layout.js";
 import { numbered, QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
 import { BUNDLES, checkFormat, FILES, UPLOADS, VERDICTS } from "./layout.js";
-import { FRONTS, OUTLINES, QUEUE_INDEX } from "./layout.js";
+import { chunks, FRONTS, OUTLINES, QUEUE_INDEX, STAGED } from "./layout.js";
 import { Rows, Transaction } from "./rows.js";
 
 /** What the server cannot send again. */
@@ -21,11 +22,36 @@ export function isDamaged([bucket, , value]: Row): boolean {
   return (bucket === QUEUE || bucket === REJECTED) && !(isPlain(value) && Array.isArray(value.ops));
 }
 
+/** A chunk's checksum does not cover its name, so one whose name is damaged is simply missing. This sums those that are installed. */
+function sumOfChunks(rows: Readable, space: string): number {
+  const staged = rows.get(STAGED, space)?.from;
+  let sum = 0;
+  for (const [key] of rows.all(chunks(space))) if (!staged || key < staged) sum += +key || 0.5;
+  return sum;
+}
+
+/** Ends a transaction. Release 0.4 leaves out the sums when it adds a chunk, so they are never taken for those of its store. */
+export function sumChunks(tx: Transaction): void {
+  const counter = tx.hasWrites && tx.get(COUNTERS, "chunks");
+  const spaces = counter ? [...tx.all(SPACES)].map(([space]) => space) : [];
+  const isChanged = (bucket: string) => tx.changed(bucket).length > 0;
+  if (!counter || !(isChanged(STAGED) || tx.bucketNames().filter(spaceOfChunks).some(isChanged)))
+    return;
+  const sums = Object.fromEntries(spaces.map((space) => [space, sumOfChunks(tx, space)]));
+  tx.put(COUNTERS, "chunks", { ...counter, sums });
+}
+
+export const lacksChunks = (rows: Readable): boolean =>
+  Object.entries(rows.get(COUNTERS, "chunks")?.sums ?? {}).some(
+    ([space, sum]) => rows.get(SPACES, space) && sum !== sumOfChunks(rows, space),
+  );
+
 /** Makes what is left of a damaged storage consistent. Returns whether it was damaged. */
 export function repair(tx: Transaction, newAuthor: string): boolean {
   const rows = [...tx.before];
   const damaged = rows.filter(isDamaged);
-  if (damaged.length === 0 && (rows.length === 0 || tx.get(DEVICE, ""))) return false;
+  const isWhole = rows.length === 0 || (tx.get(DEVICE, "") && !lacksChunks(tx));
+  if (damaged.length === 0 && isWhole) return false;
   for (const [bucket, key] of damaged) tx.delete(bucket, key);
   for (const bucket of [VERDICTS, QUEUE_INDEX, OUTLINES, FRONTS]) tx.clear(bucket);
 

@@ -18,9 +18,9 @@ import { device, updateDevice } from "../store/layout.js";
 import { allowedBy } from "./access.js";
 import { Connection, type ConnectionOptions } from "./connection.js";
 import type { Credentials } from "./credentials.js";
-import { loadRare, rare } from "./on-demand.js";
+import { Relay } from "./relay.js";
+import { retryAllowed } from "./retries.js";
 import { Peers, type Report } from "./peers.js";
-import type { Relay } from "./relay.js";
 import type { Retrier } from "./retries.js";
 import type { Route } from "./route.js";
 import { carry, Session, type Carried } from "./session.js";
@@ -255,9 +255,7 @@ export class Link {
       if (!isRefusal(this.report)) this.setReport({ state: "connecting" });
       const token = await this.fetchToken(signal);
       if (typeof token === "string" && allowedBy(token, store.rows, user).length > 0)
-        await loadRare()
-          .then(({ retryAllowed }) => retryAllowed(this.options, token, user, signal))
-          .catch(() => {}); // the next connection tries again
+        await retryAllowed(this.options, token, user, signal).catch(() => {}); // the next connection tries again
       if (this.carried?.pushes.user !== user) this.carried = carry(store.rows, user);
       const session = new Session(store.rows, lenses, this.carried, route.brevity.brief);
       let ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
@@ -304,7 +302,7 @@ export class Link {
 
   /** The edits that it gets through then make room for the restore. */
   private async sendByRelay(token: string, user: string, epoch: number, signal: AbortSignal) {
-    this.relay = await rare.Relay.for(this.options, user, epoch, this.relay);
+    this.relay = await Relay.for(this.options, user, epoch, this.relay);
     await this.relay.send(
       (session, store, instead) => this.connect(token, session, signal, store, instead),
       () => this.connection!.end({ cause: LOST, reason: "" }),

@@ -6,6 +6,7 @@ import { randomUUID } from "node:crypto";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, expect, test, vi } from "vitest";
+import { places } from "../../src/api/collection.js";
 import { hashText } from "../../src/base/hash.js";
 import type { Storage } from "../../src/index.js";
 import { encrypted } from "../../src/storage/encrypted.js";
@@ -329,4 +330,47 @@ test("a catch-up that replaces records again and again fits in twice their room"
   const table = store.rows.copy(SPACE).table(1);
   expect(ids.filter((id) => table.get(`${id}`)?.length === body.length)).toHaveLength(count);
   await store.close();
+});
+
+test("a chunk whose name is damaged is missed", async () => {
+  const file = newFile();
+  await filled(sqlite(file));
+  const kindOfTrouble = async () => {
+    const { db } = await launch(1, { schema, storage: sqlite(file), onError() {} });
+    const kind = db.details.storage?.kind;
+    await db.close();
+    return kind;
+  };
+  expect(await kindOfTrouble()).toBeUndefined();
+  const raw = new Database(file);
+  const rename =
+    "UPDATE shapeshift_rows SET bucket = 'c' || bucket WHERE rowid = (SELECT max(rowid) FROM shapeshift_rows WHERE bucket GLOB 'chunks *')";
+  expect(raw.prepare(rename).run().changes).toBe(1);
+  raw.close();
+  expect(await kindOfTrouble()).toBe("damaged");
+});
+
+test("a read between any two statements of expo-sqlite finds its rows, while a space is left", async () => {
+  const file = newFile();
+  await filled(sqlite(file));
+  const raw = new Database(file);
+  const { getAllAsync, closeAsync } = likeExpo(raw);
+  const getAllSync = (source, parameters) => {
+    const statement = raw.prepare(source);
+    return statement.reader ? statement.all(parameters) : (statement.run(parameters), []);
+  };
+  let between = () => {};
+  const storage = expoSqlite(async () => ({
+    getAllAsync: (source, parameters) => getAllAsync(source, parameters).finally(() => between()),
+    getAllSync,
+    closeAsync,
+  }));
+  const { db, jobs } = await launch(1, { schema, storage, spaces: [SPACE, "north:other"] });
+  const { store } = places.get(jobs)!;
+  await store.transact((tx) => tx.records.put("north:other", 1, "x", new Uint8Array(1)));
+  const found: boolean[] = [];
+  between = () => found.push(!!jobs.get(`${(found.length * 29) % RECORDS}`));
+  await db.leave("north:other");
+  between = () => {};
+  expect([new Set(found), db.details.storage]).toEqual([new Set([true]), undefined]);
 });

@@ -13,7 +13,6 @@ import {
 } from "../../src/lens/index.js";
 import type { Fields, Op } from "../../src/lens/index.js";
 import { Inbox } from "../../src/sync/inbox.js";
-import { loadRare } from "../../src/sync/on-demand.js";
 import { encodeEdit } from "../../src/wire/edit.js";
 import type { Change, Close, DeviceFrame, Hello } from "../../src/wire/frames.js";
 import type { Run, ServerFrame, Snapshot } from "../../src/wire/frames.js";
@@ -22,9 +21,6 @@ import { encodeRecord } from "../../src/wire/record.js";
 import { SPACE } from "./device.js";
 import { fernhollow } from "./schemas.js";
 import { decodeDeviceFrames, encodePage, encodeServerFrames } from "./wire.js";
-
-// No fake clock can wait for an import.
-await loadRare();
 
 /** Lets the device do all that it can in this much time. */
 export const pass = (ms = 0) => vi.advanceTimersByTimeAsync(ms);
