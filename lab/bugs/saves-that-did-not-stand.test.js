@@ -130,3 +130,17 @@ story("a form follows its job to another space, although another job has been er
   const { verdict } = await ana.s.jobs.update(shown, { ...shown, title: "Pump" });
   assert.deepEqual(await verdict, { status: "applied" });
 });
+
+story("a form whose job has left can have several edits listed by one save", async () => {
+  const [w, ana] = await sdkDevice();
+  const shown = copyOf(ana.s.jobs.get("j"));
+  await ana.s.jobs.update(shown, { status: "done", stock: 8 });
+  await ana.sync();
+  await (await w.device(1)).s.jobs.move("j", "south:depot");
+  await ana.sync();
+  await ana.s.jobs.update(copyOf(shown), { status: "open", stock: 8, title: "Pump" });
+  assert.deepEqual(
+    ana.db.rejected.map(({ code }) => code),
+    ["invalid", "maybe_repeated"],
+  );
+});
