@@ -65,6 +65,10 @@ function overwrite(conflict: Conflict): Card {
     "Keep mine": () => conflict.keep(outcome),
     "Keep theirs": () => conflict.keep(outcome === "won" ? "lost" : "won"),
   };
+  if (conflict.won.omitted || conflict.lost.omitted) {
+    const what = `${fields.map(labelOf).join(", ")}: the two values are not shown on this tablet.`;
+    return { what, choices };
+  }
   // A side's `set` is in this version's fields and units. Its `value` is in its writer's.
   const [won, lost] = [conflict.won, conflict.lost].map(({ set }) => valuesOf(set, fields));
   if (won === lost) {

@@ -1,9 +1,16 @@
-import { useCount, usePending, useQuery, useRecord } from "@shapeshift-sync/react";
+import { useCount, useDatabase, usePending, useQuery, useRecord } from "@shapeshift-sync/react";
 import { useSearch } from "@shapeshift-sync/react/search";
 import { BadgeCheck, Forward, Plus, Trash2 } from "lucide-react";
-import { useContext, useState, type ComponentType, type UIEvent } from "react";
+import {
+  useContext,
+  useState,
+  useSyncExternalStore,
+  type ComponentType,
+  type UIEvent,
+} from "react";
 import { CrewContext, crewName, useCrew, useObjection } from "./crew";
 import { Text } from "./forms/fields";
+import { labelOf } from "./words";
 
 /** The list grows by this many rows each time that it is scrolled to its end. */
 const PAGE = 30;
@@ -32,6 +39,7 @@ export function Inspections(props: Selection & { Form: ComponentType<{ id: strin
               toValues={(title) => ({ title })}
             />
           </div>
+          <Untranslated id={selected} />
           <Form id={selected} />
           <Actions id={selected} approved={current.status === "done"} />
         </article>
@@ -47,6 +55,21 @@ export function Inspections(props: Selection & { Form: ComponentType<{ id: strin
   );
 }
 
+/** A field that this version cannot read looks empty, so the form says what another version has there. */
+function Untranslated({ id }: { id: string }) {
+  const [db, { inspections }] = [useDatabase(), useCrew()];
+  const read = () =>
+    inspections
+      .untranslated(id)
+      .map(({ field, written }) => {
+        const values = written.map(({ value }) => JSON.stringify(value)).join(", ");
+        return `${labelOf(field)} cannot show ${values}, from another version.`;
+      })
+      .join(" ");
+  const warning = useSyncExternalStore((listener) => db.subscribe(listener), read);
+  return warning && <p className="untranslated">{warning}</p>;
+}
+
 /** A crew has thousands of inspections, so every query here has a limit. */
 function List({ selected, select }: Selection) {
   const { inspections } = useCrew();
@@ -57,7 +80,11 @@ function List({ selected, select }: Selection) {
   const { records: deleted } = useSearch(inspections, search, { ...query, deleted: true });
   const total = useCount(inspections).toLocaleString("en");
   const count = search ? `${live.length}${live.length < limit ? "" : " or more"}` : total;
-  const create = async () => select((await inspections.create({ title: "New inspection" })).id);
+  const [{ person }, { version }] = [useContext(CrewContext), useDatabase()];
+  // A contractor holds only the inspections that name him.
+  const named = version < 5 ? { inspector: person.name } : { inspectors: [person.name] };
+  const fields = { title: "New inspection", ...(person.role === "contractor" && named) };
+  const create = async () => select((await inspections.create(fields)).id);
   const grow = ({ currentTarget: list }: UIEvent) => {
     if (list.scrollTop + 2 * list.clientHeight > list.scrollHeight) setLimit(live.length + PAGE);
   };

@@ -10,8 +10,10 @@ import {
   useStatus,
 } from "@shapeshift-sync/react";
 import { Check, CircleX, Clock } from "lucide-react";
+import type { MouseEvent } from "react";
 import { Clash } from "./Clash";
-import { UnsavedTexts } from "./Unsaved";
+import { JobOf } from "./Job";
+import { UnsavedTexts, useUnsaved } from "./Unsaved";
 import { describe } from "./words";
 
 export function Outbox() {
@@ -41,6 +43,23 @@ export function Outbox() {
   );
 }
 
+/** The outbox may be out of sight, so the header counts what waits for its user there. */
+export function Attention() {
+  const count = [useUnsaved(), useRejected(), useSetAside(), useConflicts()].flat().length;
+  const show = ({ currentTarget }: MouseEvent) =>
+    currentTarget
+      .closest(".tablet")
+      ?.querySelector(".outbox")
+      ?.scrollIntoView({ block: "nearest" });
+  return (
+    count > 0 && (
+      <button className="attention" onClick={show}>
+        {count} to check
+      </button>
+    )
+  );
+}
+
 function Pending({ edit }: { edit: PendingEdit }) {
   const [status, { version }] = [useStatus(), useDatabase()];
   // Edits are sent in order, so one that an unpublished build left behind holds up all the rest.
@@ -48,7 +67,10 @@ function Pending({ edit }: { edit: PendingEdit }) {
   return (
     <li className="pending">
       <Clock />
-      <p>{describe(edit.ops)}</p>
+      <p>
+        <JobOf edit={edit} />
+        {describe(edit.ops)}
+      </p>
       <small>pending, as v{edit.version}</small>
       {blocks && <button onClick={() => edit.setAside()}>Set aside</button>}
     </li>
@@ -64,6 +86,7 @@ function Rejection({ edit }: { edit: RejectedEdit }) {
     <li className="rejected">
       <CircleX />
       <p>
+        <JobOf edit={edit} />
         <b>{edit.reapplied ? "The office has applied this after all" : state}</b>
         {describe(edit.ops)}
       </p>
@@ -83,6 +106,7 @@ function SetAside({ edit }: { edit: SetAsideEdit }) {
     <li className="rejected">
       <CircleX />
       <p>
+        <JobOf edit={edit} />
         <b>{REASONS[edit.reason]}</b>
         {describe(edit.ops)}
       </p>

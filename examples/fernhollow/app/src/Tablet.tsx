@@ -8,7 +8,7 @@ import { CrewContext, crewName } from "./crew";
 import { useDevice } from "./device";
 import { DraftsContext } from "./drafts";
 import { Inspections, type Selection } from "./Inspections";
-import { Outbox } from "./Outbox";
+import { Attention, Outbox } from "./Outbox";
 
 const LABELS: Record<Status, string> = {
   offline: "Offline",
@@ -57,6 +57,9 @@ export function Tablet({ cluster, name, version: firstVersion, ...selection }: P
             <div>
               <h2>{person.name}</h2>
               <Connection />
+              <DraftsContext value={drafts}>
+                <Attention />
+              </DraftsContext>
             </div>
             <button onClick={() => install(next)}>
               {next > version ? <CircleArrowUp /> : <CircleArrowDown />}

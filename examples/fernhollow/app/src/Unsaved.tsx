@@ -4,13 +4,18 @@ import { useDatabase, useQuery, useRecord, useSpace, useStatus } from "@shapeshi
 import { PencilOff } from "lucide-react";
 import { useContext, useEffect, useSyncExternalStore } from "react";
 import { CHANGED, DraftsContext, type Unsaved } from "./drafts";
+import { Job } from "./Job";
 
 /** How often to ask about an inspection that has left, or a field of another version. No sync shows their erasure. */
 const ASK_MS = 60_000;
 
-export function UnsavedTexts() {
+export function useUnsaved() {
   const drafts = useContext(DraftsContext);
-  const all = useSyncExternalStore(drafts.subscribe, drafts.unsaved);
+  return useSyncExternalStore(drafts.subscribe, drafts.unsaved);
+}
+
+export function UnsavedTexts() {
+  const [drafts, all] = [useContext(DraftsContext), useUnsaved()];
   const isAtRisk = useSyncExternalStore(drafts.subscribe, drafts.isAtRisk);
   return (
     <>
@@ -49,7 +54,7 @@ function UnsavedText({ draft }: { draft: Unsaved }) {
     <li className="unsaved">
       <PencilOff />
       <p>
-        {record && <cite>{String(record.title)}</cite>}
+        <Job space={space} id={shown.id} />
         <b>Not saved. {problem}</b>
         {text === undefined ? label : `${label}: ${text || "nothing"}`}
       </p>
