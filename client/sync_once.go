@@ -40,7 +40,9 @@ func (c *Client) SyncOnce(ctx context.Context) (Left, error) {
 		cancel()
 	}()
 	err := c.Sync(ctx)
-	if ctx.Err() == nil && !errors.Is(err, ErrUserChanged) { // whatever else has failed, files can go, and that may make room
+	// Once the edits have their verdicts, files can go whatever else has failed, and that may make room.
+	isThrough := err == nil || errors.Is(err, errNotScrubbed) || len(c.Pending()) == 0
+	if isThrough && ctx.Err() == nil && !errors.Is(err, ErrUserChanged) {
 		unsent := c.Uploaded(ctx)
 		if errors.Is(err, errNotScrubbed) {
 			err = c.Sync(ctx)

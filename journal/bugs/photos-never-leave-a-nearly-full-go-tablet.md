@@ -6,7 +6,7 @@
 
 **Cause.** `Sync` failed because it could not compact the file, and `SyncOnce` waited for uploads only after a sync that had succeeded.
 
-**Fix.** It waits for them whatever has failed, unless its time is up or the user has changed, and then tries the erasure again. A compaction that fails now
+**Fix.** Once its edits have their verdicts, it waits for them whatever else has failed, unless its time is up or the user has changed, and then tries the erasure again. A compaction that fails now
 gives up the cache of files and tries once more.
 
 **Test.** `TestFilesLeaveADiskWithNoRoomForTheCopyThatAnErasureNeeds` in `client/full_linux_test.go`.
