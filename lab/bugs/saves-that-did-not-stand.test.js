@@ -124,9 +124,13 @@ story("a save that fails inside a transaction writes nothing", async () => {
 story("a form follows its job to another space, although another job has been erased", async () => {
   const [w, ana] = await sdkDevice();
   const shown = ana.s.jobs.get("j");
+  const erased = ana.s.jobs.get("k");
+  ana.s.jobs.watch({}, () => {});
   await (await w.device(1)).s.jobs.move("j", "south:depot");
+  await ana.sync();
   w.cli("erase", "record", SPACE, "jobs", "k", "--version", 1);
   await ana.sync();
+  await assert.rejects(ana.s.jobs.update(erased, { title: "Pump" }), { code: "record_missing" });
   const { verdict } = await ana.s.jobs.update(shown, { ...shown, title: "Pump" });
   assert.deepEqual(await verdict, { status: "applied" });
 });

@@ -13,9 +13,11 @@ export function withDeparted(view: SpaceView, shape: Shape, shown: Plain, save: 
   view.refresh();
   const id = shown.id as string;
   const isGone = !shape.sources && !view.record(shape.slot, id).born;
-  // The object that a form was given is not the last that the app has had, once it has been saved from.
+  // An erased record must not come back, and a form's object is out of date once it has been saved from.
   const asOpened = () =>
-    valuesFrom(view, shown, digestOf(shown)) ? undefined : view.recall.of(shown);
+    view.recall.departed.has(`${shape.slot} ${id}`) && !valuesFrom(view, shown, digestOf(shown))
+      ? view.recall.of(shown)
+      : undefined;
   const last = isGone && (view.given(shape.name, id)[0] ?? asOpened());
   if (!last || (last.basis as Basis).create) return save();
   const undo: (() => void)[] = [];
