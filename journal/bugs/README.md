@@ -1713,3 +1713,16 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Pushes across a lost shard stopped backlogs for a healthy one](span-waits-for-a-lost-shard.md)
 - [A split stopped a space on another shard](split-stops-a-space-on-another-shard.md)
 - [A table that was cut short stopped its shard](table-cut-short-stops-a-shard.md)
+- [One flipped bit in a chunk's name hid its records for good](damaged-name-of-a-chunk-hides-records.md)
+- [The example's cards named no job, and nothing counted them](example-cards-name-no-job.md)
+- [The example's contractor lost each inspection that he made](example-contractor-loses-his-new-inspection.md)
+- [The example's form did not mark a value that it could not show](example-form-hides-an-untranslated-value.md)
+- [The example showed a conflict's withheld values as null](example-shows-withheld-values-as-null.md)
+- [On expo-sqlite, records vanished while a space was left](expo-records-vanish-during-a-sweep.md)
+- [One failed fetch of a chunk of code stopped a browser from syncing](failed-fetch-of-a-chunk-stops-a-browser.md)
+- [A full device sent nothing after its upgrade from release 0.3](full-device-sends-nothing-after-the-upgrade.md)
+- [A Go download never finished on brief connections](go-download-never-finishes-on-brief-connections.md)
+- [A Go save undid a change to a map that it had never touched](go-save-writes-an-untouched-map.md)
+- [Items could not be grouped or joined by their parent](items-cannot-be-grouped-by-their-parent.md)
+- [A Kotlin form blanked the formulas of a new item](kotlin-form-blanks-a-new-items-formulas.md)
+- [A save failed if it listed two edits for a job that had left](second-listed-edit-of-a-departed-job-fails.md)

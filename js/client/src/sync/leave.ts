@@ -1,9 +1,14 @@
 // Leaving a node that the device was steered to, once the app's URLs have not spoken for it for too long.
 
-import type { Connection } from "./connection.js";
 import { DOUBTED, socketUrl, type SocketClass } from "./socket.js";
 
 const RETRY_MS = 60_000;
+
+/** The little that this needs of a connection. */
+interface Connection {
+  readonly ended: Promise<unknown>;
+  end(ending: { cause: typeof DOUBTED; reason: string }): void;
+}
 
 /** Ends a connection once one of the app's own URLs opens. While none does, its node is the best that there is. */
 export async function leave(connection: Connection, WebSocket: SocketClass, urls: string[]) {
