@@ -34,7 +34,8 @@ Only the notes, and what has become of their edits, say which saves count. A lau
 ## What it costs
 
 The code did not shrink. The second memory's rules have gone, but finding repeated items is new in both clients. The SDK grew by about 0.9 KB gzipped, and its size guard rose from 129,300 to 130,300 bytes.
-A form that saves from an older `shown` reads the notes at each save, as before. If the device has dropped its history since, the form is judged as a restored one.
+A form that saves from an older `shown` reads the notes at each save, as before. Over 1,000 offline keystrokes from the first `shown`, on a busy machine, release 0.4 took about 9 ms of CPU for each. Our first version took 16, and it takes 4 now that each edit's notes are read once. From the saved values, both take about 2.
+If the device has dropped its history since, the form is judged as a restored one.
 A form whose record has left a full device, where there is no history, can repeat its save in the SDK. We have not mended that.
 
 ## Changed tests

@@ -10,4 +10,4 @@
 
 **Test.** "a browser needs to fetch no more code" in `js/client/test/package.test.ts`.
 
-**Cost.** The core is about 2.5 KB larger, gzipped, and its size guard has risen to 133,000 bytes.
+**Cost.** The core is about 2.5 KB larger, gzipped, and its size guard has risen to 133,300 bytes.

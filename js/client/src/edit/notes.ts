@@ -93,10 +93,18 @@ export function keepValues(view: SpaceView, shown: Plain, note: SaveNote, values
   if (all.size > MAX_VALUES) all.set([...all.keys()].at(-MAX_VALUES - 1)!, undefined);
 }
 
+/** By the rows of the queue and of the rejected edits, which never change. */
+const notesByEdit = new WeakMap<WrittenEdit, NotedEdit[]>();
+
 /** Returns the user's edits that have notes and that the device still keeps, in the order in which they were made. */
 export function notedEdits({ rows, replica }: SpaceView): NotedEdit[] {
   const notesOf = (key: string, edit: WrittenEdit, state: { stands: boolean; isHeld?: boolean }) =>
-    edit.ops.flatMap(({ note }) => (note ? { ...edit, key, note, ...state } : []));
+    entry(notesByEdit, edit, () => {
+      const { user, writer, seq, version, ops } = edit;
+      return ops.flatMap(({ note }) =>
+        note ? { key, user, writer, seq, version, note, ...state } : [],
+      );
+    });
   const stored = [
     ...[...rows.all(SPACES).keys()].flatMap((space) => keptNotes(rows, space)),
     ...[...rows.all(REJECTED)].flatMap(([key, edit]) =>
@@ -153,12 +161,12 @@ export function savesFrom(edits: NotedEdit[], shown: string) {
       saves.push(edit);
     }
   }
+  const byPath = new Map<string, (NotedEdit & { field: FieldNote })[]>();
+  for (const edit of saves)
+    for (const [path, field] of edit.note.fields!)
+      entry(byPath, path, () => []).push({ field: field!, ...edit });
   return (path: string) => {
-    const all = saves.flatMap((edit) =>
-      edit.note.fields!.flatMap(([each, field]) =>
-        each === path ? { ...edit, field: field! } : [],
-      ),
-    );
+    const all = byPath.get(path) ?? [];
     const counted = all.filter(({ stands, isHeld }) => stands || isHeld);
     const made = new Set(counted.map(({ note }) => note.saved)); // a retry has the same note
     return { counted, isWhole: all.every(({ note }) => made.has(note.saved)) };
