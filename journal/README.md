@@ -376,3 +376,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [How the server knows who has held a record](who-has-held-a-record.md)
 - [What a cursor covers](what-a-cursor-covers.md)
 - [One memory of a form's saves](one-memory-of-saves.md)
+- [Where an upsert keeps what a row said](what-a-row-said.md)

@@ -1726,3 +1726,19 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Items could not be grouped or joined by their parent](items-cannot-be-grouped-by-their-parent.md)
 - [A Kotlin form blanked the formulas of a new item](kotlin-form-blanks-a-new-items-formulas.md)
 - [A save failed if it listed two edits for a job that had left](second-listed-edit-of-a-departed-job-fails.md)
+- [A bad row of an upsert was applied once a rule was mended](bad-row-of-an-upsert-was-applied-later.md)
+- [A changed file succeeded if its record had been deleted](changed-file-succeeded-for-a-deleted-record.md)
+- [An import revived a deleted record once that had expired](import-revived-an-expired-record.md)
+- [A row that changed its space brought back an erased or deleted record](reassigned-row-brought-back-an-erased-record.md)
+- [An upsert that was repeated, or run twice at once, added to a sum twice](repeated-upsert-added-to-a-sum-twice.md)
+- [Rows with no ids were imported twice after a column, a heading or a default changed](rows-with-no-ids-were-not-recognised.md)
+- [The same file made an item with no id again, after its erasure or its move](same-file-made-an-item-with-no-id-again.md)
+- [The same file restored an item that a technician had deleted](same-file-restored-a-deleted-item.md)
+- [The same file undid a technician's move of an array's item, and a move overwrote her values](same-file-undid-the-move-of-an-item.md)
+- [An unchanged file undid the value that another source had imported](unchanged-import-undid-another-sources-value.md)
+- [An unchanged row was bad on every night once its record or an item had left the space](unchanged-row-was-bad-after-a-move.md)
+- [An upsert blamed a filter for a record that moved while it ran](upsert-blamed-a-filter-for-a-move.md)
+- [An upsert counted a change to a removed item that it never made](upsert-counted-a-change-to-a-removed-item.md)
+- [An upsert dropped every change to the array's items of a record that had moved](upsert-dropped-changes-to-items-of-a-moved-record.md)
+- [The upsert of release 0.3 overwrote a technician's work on a newer node](upsert-of-0.3-overwrote-work.md)
+- [An upsert took a default, a formula's value or a lens's for its last cell](upsert-took-a-default-or-a-formula-for-its-last-cell.md)

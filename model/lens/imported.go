@@ -12,6 +12,16 @@ const (
 	ImportDigits = 12
 )
 
+// SayingPrefix begins the names of the runs since release 0.5, which leave every filled cell of a row in its record's ledger.
+const SayingPrefix = ImportPrefix + "SAID"
+
+// Said is the kind of a named op that only an upsert may send, behind its other ops. It changes nothing, and tells the record's
+// ledger what a row has. For an array's item, its parent is the record to which the last row gave the item, if there was one.
+const Said = "said"
+
+// OutdatedUpsert is the reason for which an upsert's edit is rejected if it would rest on an outdated comparison.
+const OutdatedUpsert = "another import has written to the record since this one read it"
+
 // IsImport reports whether a writer is a run of an import. A program may well have a name that only begins like one.
 func IsImport(writer string) bool {
 	run, hasPrefix := strings.CutPrefix(writer, ImportPrefix)

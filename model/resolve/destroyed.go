@@ -86,7 +86,7 @@ func (s *step) reportDestroyed(f *compiledField, w *lens.Write, before []lens.Ce
 		losers = append(losers, s.authorsOf(f, i, gone, before)...)
 	}
 	for _, loser := range losers {
-		if a.wasBlind && loser.IsImport() && s.by.IsImport() { // one source has replaced its own value
+		if a.wasBlind && loser.IsImport() && s.by.IsImport() && loser.Subject == s.by.Subject { // one source has replaced its own value
 			continue
 		}
 		s.reportBeneath(f, lens.Conflict{Lost: lens.Side{Stamp: loser, Sets: slices.Clone(lost)}, Won: lens.Side{Stamp: s.by.Stamp, Sets: slices.Clone(won)}})

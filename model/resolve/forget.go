@@ -79,7 +79,7 @@ func (r *Record) oldest(kind entryKind) uint64 {
 // dropHistory drops the steps up to a position, and all that was derived.
 func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) {
 	res.prune(table, r)
-	start, resolved, imported := r.start(), []Use(nil), r.importedCells(res.t, table, position)
+	start, resolved, imported := r.start(), []Use(nil), r.importBases(res.t, table, position)
 	add := func(slot schema.Slot, revision uint64) bool {
 		if u := (Use{slot, revision}); !slices.Contains(resolved, u) {
 			resolved = append(resolved, u)

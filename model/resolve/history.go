@@ -21,7 +21,7 @@ const (
 	// birthEntry is the record's create, without its writes. Those are the record's original cells.
 	birthEntry
 	// keyEntry is what is left of a create or a retry that has expired, so that it still counts only once.
-	// That of a deleted record may also name the conflicts over hidden work that it closed. One with no stamp has the writes of imports.
+	// That of a deleted record may also name the conflicts over hidden work that it closed. One with a revision has the writes of imports.
 	keyEntry
 	// shedEntry has original cells that have been pruned.
 	shedEntry

@@ -2,14 +2,18 @@ package resolve_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/story"
 )
 
@@ -46,8 +50,7 @@ func playImports(t *trial) {
 	for _, key := range s.Keys() {
 		r := reopen(res, key.Table, s.Record(key.Table, key.ID))
 		imported := func() *lens.Record {
-			record, _ := resolve.Imported(res.Translator(), key.Table, r)
-			return record.Clone()
+			return resolve.Imported(res.Translator(), key.Table, r).Clone()
 		}
 		before := imported()
 		law(!slices.ContainsFunc(before.Cells, func(c lens.Cell) bool { return !c.IsImport() }), "only imports write a base", key)
@@ -90,4 +93,43 @@ func TestAnImportHasSeenNoColleaguesWorkBelowWhatItDeletes(t *testing.T) {
 			t.Errorf("a reading by %s gives %d conflicts", author, len(got))
 		}
 	}
+}
+
+func TestEachSubjectsBaseOutlastsTheHistoryButNoErasure(t *testing.T) {
+	catalog := schema.NewCatalog()
+	entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("1.yaml", []byte("{version: 1, steps: [{create: parts, fields: {name: string, price: int}}]}"))))
+	translator := must.Get(lens.New(must.Get(catalog.Apply(must.Get(entry, err)))))
+	res, table, r := resolve.New(translator, field.Lineage{1}), translator.Catalog().Version(1).Table("parts"), new(resolve.Record)
+	position := uint64(0)
+	write := func(subject, kind string, set map[string]any) {
+		position++
+		op := &must.Get(lower.Resolve(translator, 1, []lens.NamedOp{{Op: kind, Collection: "parts", ID: "p", Set: set}}))[0]
+		stamp := lens.Stamp{Epoch: 1, Position: position, Version: 1, Subject: subject, Author: lens.SayingPrefix + "AAAAAAAA", Op: lens.OpKey{Writer: position, Seq: 1}}
+		resolve.Install(r, &lens.Step{Key: op.Key, Op: op, Stamp: stamp}, 1, "")
+	}
+	expect := func(want string) {
+		t.Helper()
+		r = reopen(res, table.Slot, r)
+		var got []string
+		for _, subject := range []string{"erp", "purchasing", "new"} {
+			base := resolve.ImportedBy(translator, table.Slot, r, subject)
+			values := translator.Contents(1, table.Identity(), "p", base.Record, lens.NewState(translator))
+			got = append(got, fmt.Sprint(values["name"], ":", values["price"], ":", base.IsBorrowed))
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("the bases are %q, and not %q", got, want)
+		}
+	}
+	write("erp", "create", map[string]any{"name": "Valve", "price": 10})
+	write("purchasing", "update", map[string]any{"price": 12})
+	write("erp", "update", map[string]any{"name": "Tap"})
+	for through := range position + 1 {
+		res.Expire(table.Slot, r, through)
+		expect("Tap:10:false Valve:12:false Tap:12:true")
+	}
+	write("purchasing", "update", map[string]any{"price": 13})
+	res.Expire(table.Slot, r, position)
+	expect("Tap:10:false Valve:13:false Tap:13:true")
+	res.EraseSlots(table.Slot, r, schema.Erasing{Slots: []schema.Slot{table.Field("name").Slot}})
+	expect("<nil>:10:false <nil>:13:false <nil>:13:true")
 }

@@ -52,6 +52,7 @@ func (s *Server) edits(c *call) error {
 	} else if err := s.forgetLostCursors(c, space, in.Edits); err != nil {
 		return err
 	}
+	in.doubtEarlierUpserts()
 	verdicts := make([]model.Verdict, 0, len(in.Edits))
 	drafter := drafter{writer: program.Writer(c.grant.Subject, in.Writer, space), space: space, forbidden: !c.grant.CanWrite(space)}
 	for len(verdicts) < len(in.Edits) {
@@ -135,7 +136,7 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 		if claimed := edits[i].Seen; lost[claimed.Cursor] {
 			edits[i].Seen = seen{}
 		} else if doubted[claimed.Cursor] {
-			edits[i].Seen = seen{Cursor: model.Cursor{Catalog: claimed.Catalog}, likely: cmp.Or(claimed.likely, claimed.Cursor)}
+			edits[i].Seen = claimed.doubted()
 		}
 	}
 	return nil

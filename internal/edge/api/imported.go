@@ -6,7 +6,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 )
 
-var importedGate = cluster.Gate{Name: "reading what imports have written", Protocol: 21}
+var (
+	importedGate = cluster.Gate{Name: "reading what imports have written", Protocol: 21}
+	// An upsert reads its own bases before it sends an edit, so this also guards what it sends: see lens.Said and [model.Edit.Compared].
+	ownBaseGate = cluster.Gate{Name: "reading what one subject's imports have written", Protocol: 22}
+)
 
 // imported tells an importer what imports have written to some records.
 func (s *Server) imported(c *call) error {
@@ -14,12 +18,15 @@ func (s *Server) imported(c *call) error {
 	if err != nil {
 		return err
 	}
-	var in struct {
-		IDs []string `json:"ids"`
-	}
+	var in model.AskImported
 	if err := c.decode(&in); err != nil {
 		return err
-	} else if err := s.Cluster.Require(importedGate); err != nil {
+	}
+	gate := importedGate
+	if in.Own {
+		gate, q.Importer = ownBaseGate, &c.grant.Subject
+	}
+	if err := s.Cluster.Require(gate); err != nil {
 		return refused(err)
 	} else if len(in.IDs) > model.MaxIDs {
 		return model.TooLarge.With("a request may ask about %d ids", model.MaxIDs)

@@ -213,6 +213,7 @@ paths:
               required: [ids]
               properties:
                 ids: { type: array, maxItems: 1000, items: { type: string } }
+                own: { type: boolean, description: "Go by the imports of the token's subject. With no ids, list the items that somebody has given to another parent." }
       responses:
         "200":
           description: The records, by id. One may be left out if nobody else has written to it, or the space lacks it.
@@ -230,6 +231,19 @@ paths:
                       properties:
                         values: { type: object, nullable: true, description: Null if no import has written to the record. }
                         displaced: { type: boolean, description: Somebody else has deleted the record or given it another parent. }
+                        parent: { type: string, description: The record to which imports last gave an item that is displaced. }
+                  unsaid:
+                    description: With `own`, what the subject's rows have not said of those records and of their items.
+                    type: array
+                    items:
+                      type: object
+                      required: [collection, id]
+                      properties:
+                        collection: { type: string }
+                        id: { type: string }
+                        paths: { type: array, items: { type: string }, description: The fields whose values come from defaults or formulas. }
+                        sure: { type: boolean, description: No row has had a value for those fields. }
+                        borrowed: { type: boolean, description: All the values are from the imports of other subjects. }
                   gone: { type: integer, description: "With no ids, how many records with ids of 32 hexadecimal digits have moved away or been erased." }
         default: *problem
 
@@ -1563,6 +1577,9 @@ components:
               seen: { $ref: "#/components/schemas/Cursor" }
               ops: { type: array, maxItems: 4096, items: { $ref: "#/components/schemas/Op" } }
               keep: { $ref: "#/components/schemas/Keep" }
+              compared:
+                description: For an upsert, when it read the records. The edit is rejected if another import has written to them since.
+                allOf: [{ $ref: "#/components/schemas/Cursor" }]
               former:
                 description: "For an edit that is sent again after a restore: the `at` of each verdict that it has had, oldest first."
                 type: array

@@ -190,8 +190,8 @@ func (c *Client) Marked(ctx context.Context, space, collection string, version u
 }
 
 // Imported returns what imports have written to those of some records that others have written to.
-func (c *Client) Imported(ctx context.Context, space, collection string, version uint32, ids []string) (model.Imported, error) {
-	return Post[model.Imported](ctx, c, fmt.Sprintf("%s?version=%d", spacePath(space, "imported", collection), version), model.IDs{IDs: ids})
+func (c *Client) Imported(ctx context.Context, space, collection string, version uint32, question model.AskImported) (model.Imported, error) {
+	return Post[model.Imported](ctx, c, fmt.Sprintf("%s?version=%d", spacePath(space, "imported", collection), version), question)
 }
 
 func (c *Client) askKnown(ctx context.Context, space, collection string, version uint32, question model.IDs) ([]string, error) {

@@ -217,7 +217,9 @@ func TestAnUpsertOfAnArraysItemsLeavesWhatOthersDidToThem(t *testing.T) {
 		d.holds("{shelves:[{name:mine},{name:wide}],visits:[]} {visits:[]}")
 		d.refuse("a.csv", "id,depot,name\n3,d,lower\n", "somebody has deleted", append(flags, "--upsert")...)
 		d.upsert("id,depot,name\n1,d,top\n2,e,wide\n", 0, flags...)
-		d.upsert("id,depot,name\n1,e,top\n", 1, flags...)
+		d.upsert("id,depot,name\n1,e,top\n", 0, flags...)
+		d.shows("shelves", "1", "name", "mine")
+		d.shows("shelves", "1", "depot", "e")
 	})
 }
 

@@ -17,8 +17,19 @@ type rebased struct {
 	// claimed is the stored value, but with the base wherever the changes replace what others have written.
 	// As the base of the write, it makes that a conflict.
 	claimed any
+	clashes
+}
+
+// clashes are what no conflict could hold, and so makes a row bad.
+type clashes struct {
 	// losesOrder says that the changes replace an order that somebody else has given to some items.
 	losesOrder bool
+	// changesRemoved says that they change an item that somebody else has removed.
+	changesRemoved bool
+}
+
+func (c *clashes) add(more clashes) {
+	c.losesOrder, c.changesRemoved = c.losesOrder || more.losesOrder, c.changesRemoved || more.changesRemoved
 }
 
 // rebase makes the changes from base to wanted in a stored value.
@@ -39,7 +50,7 @@ func (o overlay) rebase(t schema.Type, base, wanted, stored any) rebased {
 }
 
 func (o overlay) rebaseMembers(t schema.Type, base, wanted, stored any) rebased {
-	value, claimed, isLost := maps.Clone(membersOf(stored)), maps.Clone(membersOf(stored)), false
+	value, claimed, found := maps.Clone(membersOf(stored)), maps.Clone(membersOf(stored)), clashes{}
 	put := func(members map[string]any, name string, v any) {
 		if members[name] = v; v == nil {
 			delete(members, name)
@@ -53,9 +64,9 @@ func (o overlay) rebaseMembers(t schema.Type, base, wanted, stored any) rebased 
 		member := inner.rebase(items.TypeAt(t, name), membersOf(base)[name], membersOf(wanted)[name], membersOf(stored)[name])
 		put(value, name, member.value)
 		put(claimed, name, member.claimed)
-		isLost = isLost || member.losesOrder
+		found.add(member.clashes)
 	}
-	return rebased{value, claimed, isLost}
+	return rebased{value, claimed, found}
 }
 
 func (o overlay) rebaseItems(t schema.Type, base, wanted, stored any) rebased {
@@ -67,21 +78,21 @@ func (o overlay) rebaseItems(t schema.Type, base, wanted, stored any) rebased {
 	inStored := o.findInStored(t, want, have, inBase, baseInStored)
 
 	// value has the stored items, and then those that are added. listed has the source's, as indexes of that.
-	value, claimed, isLost := slices.Clone(have), slices.Clone(have), false
+	value, claimed, found := slices.Clone(have), slices.Clone(have), clashes{}
 	var listed []int
 	for i, item := range want {
 		at := inStored[i]
 		switch {
 		case at >= 0 && inBase[i] >= 0:
 			merged := o.rebaseMembers(*t.Of, was[inBase[i]], item, have[at])
-			value[at], claimed[at], isLost = merged.value, merged.claimed, isLost || merged.losesOrder
+			value[at], claimed[at] = merged.value, merged.claimed
+			found.add(merged.clashes)
 		case at >= 0: // somebody else has added it, so it has no base
 			value[at] = o.value(*t.Of, have[at], item)
 			claimed[at] = without(have[at], items.Differing(*t.Of, have[at], value[at]))
-		case inBase[i] >= 0 && same(*t.Of, was[inBase[i]], item): // somebody has removed it
+		case inBase[i] >= 0: // somebody has removed it
+			found.add(clashes{changesRemoved: !same(*t.Of, was[inBase[i]], item)})
 			continue
-		case inBase[i] >= 0:
-			at, value, claimed = len(value), append(value, item), append(claimed, was[inBase[i]])
 		default:
 			at, value = len(value), append(value, item)
 		}
@@ -97,16 +108,17 @@ func (o overlay) rebaseItems(t schema.Type, base, wanted, stored any) rebased {
 	}
 	order := interleave(staying, listed)
 	if isReordered := !slices.Equal(among(baseInStored, listed), among(listed, baseInStored)); isReordered {
-		order, isLost = interleave(listed, staying), isLost || losesOrder(baseInStored, listed, staying)
+		order = interleave(listed, staying)
+		found.add(clashes{losesOrder: losesOrder(baseInStored, listed, staying)})
 	}
 	if len(order) == 0 && wanted == nil {
-		return rebased{claimed: orNull(claimed, stored)}
+		return rebased{claimed: orNull(claimed, stored), clashes: found}
 	}
 	ordered := make([]any, len(order))
 	for i, at := range order {
 		ordered[i] = value[at]
 	}
-	return rebased{ordered, orNull(claimed, stored), isLost}
+	return rebased{ordered, orNull(claimed, stored), found}
 }
 
 // findInStored returns which stored item each of a source's is, or a negative number. One that is new to the source may be one

@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
-// A row's base is its record as the writes of imports alone would leave it. The cluster keeps that with the record.
+// A row's base is its record as the rows of the token's subject alone would leave it. The cluster keeps that with the record.
 // Only a record or an item that somebody else has written to has one, since any other is its own base.
 
 // A base is what imports have written to a record or an item.
@@ -19,6 +19,8 @@ type base struct {
 	*node
 	// isDisplaced says that somebody else has deleted the item, or given it another parent.
 	isDisplaced bool
+	// parent is the record to which imports gave an item that has another now.
+	parent string
 }
 
 // A placed is an item with the id of its parent.
@@ -52,21 +54,26 @@ func (r *run) readBases(ctx context.Context, space *spaceState, rows []*item, ta
 		}
 	}
 	for some := range slices.Chunk(rows, model.MaxIDs) {
-		ids := make([]string, len(some))
-		for i, it := range some {
-			ids[i] = it.row.id
-		}
-		bases, err := r.askBases(ctx, space.name, r.shape, ids)
-		if err != nil {
+		bases, unsaid := map[recordID]base{}, map[recordID]model.Unsaid{}
+		if err := r.askBases(ctx, space.name, r.shape, model.AskImported{IDs: rowIDs(some), Own: true}, bases, unsaid); err != nil {
 			return err
 		}
 		for _, it := range some {
+			it.unsaid = unsaid // the rows of a space are compared one at a time
 			if found, isShared := bases[it.row.key()]; isShared {
 				it.bases = map[recordID]base{it.row.key(): found}
 			}
 		}
 	}
 	return nil
+}
+
+func rowIDs(rows []*item) []string {
+	ids := make([]string, len(rows))
+	for i, it := range rows {
+		ids[i] = it.row.id
+	}
+	return ids
 }
 
 // readItemBases gives a row the bases of the items that it lists, but for those that its record and its base have in one place.
@@ -83,24 +90,89 @@ func (r *run) readItemBases(ctx context.Context, it *item, taken map[recordID]bo
 		}
 	}
 	for collection, ids := range asked {
-		bases, err := r.askBases(ctx, it.space, r.shape.named(collection), ids)
-		if err != nil {
+		if err := r.readOwnBases(ctx, it, r.shape.named(collection), ids); err != nil {
 			return err
-		} else if it.bases == nil {
-			it.bases = map[recordID]base{}
 		}
-		maps.Copy(it.bases, bases)
 	}
 	return nil
 }
 
+// readOwnBases adds the bases of some records or items to those of a row.
+func (r *run) readOwnBases(ctx context.Context, it *item, of *shape, ids []string) error {
+	if it.bases == nil {
+		it.bases = map[recordID]base{}
+	}
+	if it.unsaid == nil {
+		it.unsaid = map[recordID]model.Unsaid{}
+	}
+	return r.askBases(ctx, it.space, of, model.AskImported{IDs: ids, Own: true}, it.bases, it.unsaid)
+}
+
+// readReparented puts in a row's base the items that somebody has given to other parents, if the row may have one of those with no id.
+func (r *run) readReparented(ctx context.Context, space *spaceState, it *item) error {
+	lists := map[*shape]bool{}
+	for item := range it.row.below() {
+		lists[item.shape] = lists[item.shape] || item.id == ""
+	}
+	if maps.DeleteFunc(lists, func(_ *shape, hasNoID bool) bool { return !hasNoID }); len(lists) == 0 || it.row.agrees(it.record) {
+		return nil
+	} else if space.reparented == nil {
+		space.reparented = map[listIn]map[recordID]base{}
+	}
+	for list := range lists {
+		for _, name := range slices.Compact([]string{it.prepared.space, it.space}) { // an item may have stayed behind when its record moved
+			where := listIn{name, list.name}
+			if space.reparented[where] == nil {
+				space.reparented[where] = map[recordID]base{}
+				if err := r.askBases(ctx, name, list, model.AskImported{IDs: []string{}, Own: true}, space.reparented[where], nil); err != nil {
+					return err
+				}
+			}
+			it.adoptReparented(list, space.reparented[where])
+		}
+	}
+	return nil
+}
+
+// adoptReparented adds those of some items of a list that imports gave to a row's record, or to its items, to the row's base.
+func (it *item) adoptReparented(list *shape, items map[recordID]base) {
+	if len(items) == 0 || it.baseOfRecord() == nil {
+		return
+	}
+	imported, path := it.baseOfRecord().clone(), list.table.List.Path
+	places := imported.addPlaces(map[recordID]placed{})
+	parents := map[string]*node{}
+	for _, parent := range slices.AppendSeq([]*node{imported}, imported.below()) {
+		if parent.lists[path] == list {
+			parents[parent.id] = parent
+		}
+	}
+	for key, item := range items {
+		if parent := parents[item.parent]; parent != nil && places[key].node == nil {
+			parent.items[path] = append(parent.items[path], item.node)
+			if it.bases == nil {
+				it.bases = map[recordID]base{}
+			}
+			it.bases[key], it.bases[it.row.key()] = item, base{node: imported}
+		}
+	}
+}
+
+// agreesWith reports whether a row has nothing new to say, given the base of a record that it cannot be compared with.
+func (it *item) agreesWith(base *node) bool {
+	it.row.leaveOutEmpty(slices.DeleteFunc(it.row.paths(), func(path string) bool {
+		return it.row.source == nil && !slices.Contains(it.row.computed, path) && base.values[path] != nil && !it.row.fields[path].wasDefault(base.values[path])
+	})...)
+	return it.row.agrees(base)
+}
+
 // judgeDifference notes whether a row that differs from its record has changed since the last import, or may have.
 // One such row decides the run, so no further base is read.
-func (r *run) judgeDifference(ctx context.Context, it *item, taken map[recordID]bool) error {
+func (r *run) judgeDifference(ctx context.Context, space *spaceState, it *item, taken map[recordID]bool) error {
 	if len(it.differs) == 0 || r.hasUnwritten.Load() {
 		return nil
 	}
-	hasChanged, err := r.hasChanged(ctx, *it, taken)
+	hasChanged, err := r.hasChanged(ctx, space, *it, taken)
 	if hasChanged || errors.Is(err, errNoBases) {
 		r.hasUnwritten.Store(true)
 		return nil
@@ -109,17 +181,20 @@ func (r *run) judgeDifference(ctx context.Context, it *item, taken map[recordID]
 }
 
 // hasChanged reports whether an upsert of a row would change its record, or be refused.
-func (r *run) hasChanged(ctx context.Context, it item, taken map[recordID]bool) (_ bool, err error) {
-	if it.bases, err = r.askBases(ctx, it.space, r.shape, []string{it.row.id}); err != nil {
+func (r *run) hasChanged(ctx context.Context, space *spaceState, it item, taken map[recordID]bool) (bool, error) {
+	it.bases = nil
+	if err := r.readOwnBases(ctx, &it, r.shape, []string{it.row.id}); err != nil {
 		return false, err
 	} else if err := r.readItemBases(ctx, &it, taken); err != nil {
+		return false, err
+	} else if err := r.readReparented(ctx, space, &it); err != nil {
 		return false, err
 	}
 	p := r.makePlan(ctx, &it)
 	return len(it.differs) > 0 || p.refusal != nil, p.failure
 }
 
-var errNoBases = errors.New("what earlier imports have written cannot be read until every node runs release 0.4: finish the upgrade first")
+var errNoBases = errors.New("what earlier imports have written cannot be read until every node runs release 0.5: finish the upgrade first")
 
 // baseOfRecord returns what imports have written to a row's record, or nil.
 func (it *item) baseOfRecord() *node {
@@ -129,38 +204,39 @@ func (it *item) baseOfRecord() *node {
 	return it.record
 }
 
-// askBases returns the bases of some records or items. It asks for fewer at a time if they are too many or too large.
-func (r *run) askBases(ctx context.Context, space string, of *shape, ids []string) (map[recordID]base, error) {
-	answer, err := r.askImported(ctx, space, of.name, ids)
-	bases := map[recordID]base{}
+// askBases adds the bases of some records or items to a map, and what is unsaid of them to another, which may be nil.
+// It asks for fewer at a time if they are too many or too large.
+func (r *run) askBases(ctx context.Context, space string, of *shape, q model.AskImported, bases map[recordID]base, unsaid map[recordID]model.Unsaid) error {
+	answer, err := r.askImported(ctx, space, of.name, q)
 	switch {
-	case admin.IsTooLarge(err) && len(ids) > 1:
-		for half := range slices.Chunk(ids, (len(ids)+1)/2) {
-			some, err := r.askBases(ctx, space, of, half)
-			if err != nil {
-				return nil, err
+	case admin.IsTooLarge(err) && len(q.IDs) > 1:
+		for half := range slices.Chunk(q.IDs, (len(q.IDs)+1)/2) {
+			if err := r.askBases(ctx, space, of, model.AskImported{IDs: half, Own: q.Own}, bases, unsaid); err != nil {
+				return err
 			}
-			maps.Copy(bases, some)
 		}
-		return bases, nil
+		return nil
 	case err != nil:
-		return nil, err
+		return err
 	}
 	for id, record := range answer.Records {
-		found := base{isDisplaced: record.Displaced}
+		found := base{isDisplaced: record.Displaced, parent: record.Parent}
 		if record.Values != nil {
 			if found.node, err = of.read(id, record.Values); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		bases[recordID{of.name, id}] = found
 	}
-	return bases, nil
+	for i := 0; unsaid != nil && i < len(answer.Unsaid); i++ {
+		unsaid[recordID{answer.Unsaid[i].Collection, answer.Unsaid[i].ID}] = answer.Unsaid[i]
+	}
+	return nil
 }
 
-func (r *run) askImported(ctx context.Context, space, collection string, ids []string) (model.Imported, error) {
-	answer, err := r.Client.Imported(ctx, space, collection, r.Version, ids)
-	if admin.Is(err, model.NoRoute) || admin.Is(err, model.Refused) {
+func (r *run) askImported(ctx context.Context, space, collection string, q model.AskImported) (model.Imported, error) {
+	answer, err := r.Client.Imported(ctx, space, collection, r.Version, q)
+	if admin.Is(err, model.NoRoute) || admin.Is(err, model.Refused) || q.Own && admin.Is(err, model.BadRequest) { // release 0.4 does not know the key
 		return answer, errNoBases
 	}
 	return answer, err

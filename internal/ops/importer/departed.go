@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,9 +30,11 @@ func (r *run) findDeparted(ctx context.Context, space string, rows []*item) erro
 	group.SetLimit(historiesAtOnce)
 	for holder, rows := range byHolder {
 		group.Go(func() error {
-			departed, err := r.departedFrom(ctx, space, holder, rows)
+			departed, now, err := r.departedFrom(ctx, space, holder, rows)
 			for _, it := range rows {
-				r.takeID(it, departed)
+				if r.takeID(it, departed); it.exists && now != space && !it.hasMadeID() {
+					it.movedTo = now
+				}
 			}
 			return err
 		})
@@ -40,7 +43,8 @@ func (r *run) findDeparted(ctx context.Context, space string, rows []*item) erro
 }
 
 // departedFrom returns the items that a record has given to others, or else those of some rows that it has taken to another space.
-func (r *run) departedFrom(ctx context.Context, space, holder string, rows []*item) (map[recordID]bool, error) {
+// It also returns the space that the record is in now.
+func (r *run) departedFrom(ctx context.Context, space, holder string, rows []*item) (map[recordID]bool, string, error) {
 	key, departed := recordID{r.version.Sources(r.Collection)[0].Name, holder}, map[recordID]bool{}
 	for visited := map[string]bool{}; !visited[space]; {
 		visited[space] = true
@@ -54,15 +58,15 @@ func (r *run) departedFrom(ctx context.Context, space, holder string, rows []*it
 			departed, err = r.heldBy(ctx, space, holder, rows)
 		}
 		if admin.Is(err, model.NoRecord) || admin.Is(err, model.NoCollection) || admin.Is(err, model.Forbidden) { // the shard judges the rows
-			return nil, nil
+			return nil, "", nil
 		} else if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 	}
-	return departed, nil
+	return departed, space, nil
 }
 
-// heldBy returns the items of some rows that a record has. Another record's item with such an id is no row's.
+// heldBy returns the items of some rows that a record has, or that an upsert's base gives it. Another record's item with such an id is no row's.
 func (r *run) heldBy(ctx context.Context, space, holder string, rows []*item) (map[recordID]bool, error) {
 	held, err := r.taken(ctx, space, rows)
 	for key := range held {
@@ -71,6 +75,15 @@ func (r *run) heldBy(ctx context.Context, space, holder string, rows []*item) (m
 			return nil, err
 		}
 		held[key] = stored[r.shape.source.Parent] == holder
+	}
+	bases := map[recordID]base{}
+	for some := range slices.Chunk(rows, model.MaxIDs) {
+		if err == nil && r.Upsert {
+			err = r.askBases(ctx, space, r.shape, model.AskImported{IDs: rowIDs(some), Own: true}, bases, nil)
+		}
+	}
+	for key, found := range bases {
+		held[key] = held[key] || found.node != nil && found.values[r.shape.source.Parent] == holder
 	}
 	return held, err
 }

@@ -24,7 +24,7 @@ import (
 const maxMoves = 64
 
 // seekAbsent decides on a row whose record its space does not show. An upsert's change follows a moved record, and is bad for a deleted one.
-func (r *run) seekAbsent(ctx context.Context, it *item, taken map[recordID]bool) error {
+func (r *run) seekAbsent(ctx context.Context, space *spaceState, it *item, taken map[recordID]bool) error {
 	if it.hasMadeID() {
 		return r.judgeAbsence(ctx, it)
 	}
@@ -34,17 +34,23 @@ func (r *run) seekAbsent(ctx context.Context, it *item, taken map[recordID]bool)
 	case err != nil && !admin.Is(err, model.NoRecord):
 		return err
 	case err != nil && problem.MovedTo != "":
-		it.movedTo = problem.MovedTo
+		it.movedTo, it.leftBehind = problem.MovedTo, it.baseOfRecord()
 		return nil
 	}
-	if err := r.judgeAbsence(ctx, it); err != nil || it.err != nil || !r.Upsert {
+	if record, _, err := r.Client.Record(ctx, it.space, r.Collection, it.row.id, r.Version); err != nil {
+		return err
+	} else if record != nil {
+		it.err = overtaken{errors.New("its record has come into the collection while the import ran: run that again")}
+		return nil
+	}
+	if err := r.judgeAbsence(ctx, it); err != nil || it.err != nil {
 		return err
 	}
 	hasChanged := it.baseOfRecord() != nil && !it.row.agrees(it.baseOfRecord())
 	if restored := *it; deleted != nil {
 		if restored.record, err = r.shape.read(it.row.id, deleted); err != nil {
 			return err
-		} else if hasChanged, err = r.hasChanged(ctx, restored, taken); err != nil {
+		} else if hasChanged, err = r.hasChanged(ctx, space, restored, taken); err != nil && (r.Upsert || !errors.Is(err, errNoBases)) {
 			return err
 		}
 	}
@@ -66,7 +72,7 @@ func (r *run) lookUpEverywhere(ctx context.Context, rows []*item) error {
 		}
 		rows = slices.DeleteFunc(slices.Clone(rows), func(it *item) bool { return it.movedTo == "" })
 		for _, it := range rows {
-			it.space, it.movedTo, it.hasFollowed, it.exists, it.bases, it.newcomers = it.movedTo, "", true, false, nil, nil
+			it.space, it.movedTo, it.hasFollowed, it.exists, it.bases, it.unsaid, it.newcomers = it.movedTo, "", true, false, nil, nil, nil
 			if err := r.claim(it); err != nil {
 				it.err = fmt.Errorf("its record has moved to %s, where %w", it.space, err)
 			} else if moves == maxMoves {
@@ -104,7 +110,7 @@ func (r *run) checkReach(ctx context.Context) error {
 	return err
 }
 
-// findNeighbours returns those of the spaces that have records of the collection.
+// findNeighbours returns those spaces. Even one that shows no record may have had a row's.
 func (r *run) findNeighbours(ctx context.Context) ([]string, error) {
 	if err := r.checkReach(ctx); err != nil {
 		return nil, err
@@ -114,28 +120,18 @@ func (r *run) findNeighbours(ctx context.Context) ([]string, error) {
 		parts[i] = regexp.QuoteMeta(parts[i])
 	}
 	isNeighbour := regexp.MustCompile("^" + strings.Join(parts, ".+") + "$")
-	var probes []*item
+	var spaces []string
 	for event, err := range r.Client.Events(ctx, model.Follow{Feed: model.Feed{Version: r.Version}, Heads: true}) {
 		if err != nil {
 			return nil, err
 		} else if event.Cursor != "" && event.Space != r.Space && isNeighbour.MatchString(event.Space) {
-			probes = append(probes, &item{space: event.Space})
+			spaces = append(spaces, event.Space)
 		}
 	}
-	err := r.inEachSpace(ctx, probes, func(ctx context.Context, space *spaceState, probe []*item) (err error) {
-		probe[0].exists, err = r.Client.HasRecords(ctx, space.name, r.Collection, r.Version)
-		return err
-	})
-	var spaces []string
-	for _, probe := range probes {
-		if probe.exists {
-			spaces = append(spaces, probe.space)
-		}
-	}
-	return spaces, err
+	return spaces, nil
 }
 
-// findNamesakes gives each new row the other spaces that show a record with its id.
+// findNamesakes gives each new row the other spaces that have a record with its id, even a deleted or erased one.
 func (r *run) findNamesakes(ctx context.Context, rows []*item) error {
 	byID := map[string][]*item{}
 	for _, it := range rows {
@@ -155,8 +151,8 @@ func (r *run) findNamesakes(ctx context.Context, rows []*item) error {
 	} else if err != nil {
 		return err
 	}
-	shown, err := r.shownIn(ctx, spaces, slices.Collect(maps.Keys(byID)))
-	for i, ids := range shown {
+	held, err := r.heldIn(ctx, spaces, slices.Collect(maps.Keys(byID)))
+	for i, ids := range held {
 		for _, id := range ids {
 			for _, it := range byID[id] {
 				it.namesakes = append(it.namesakes, spaces[i])
@@ -166,27 +162,26 @@ func (r *run) findNamesakes(ctx context.Context, rows []*item) error {
 	return err
 }
 
-// shownIn returns, for each space, those of some ids whose records it shows, and for which the source has yet to have a row.
-func (r *run) shownIn(ctx context.Context, spaces, ids []string) ([][]string, error) {
-	shown := make([][]string, len(spaces))
+// heldIn returns, for each space, those of some ids whose records it has had and that have not left it, and for which the source has yet to have a row.
+func (r *run) heldIn(ctx context.Context, spaces, ids []string) ([][]string, error) {
+	held := make([][]string, len(spaces))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(Requests)
 	for i, space := range spaces {
 		group.Go(func() error {
 			taken, err := r.known(ctx, space, r.Collection, ids)
-			for _, id := range taken {
-				var record model.Document
-				if err == nil && !r.hasRow(space, id) {
-					record, _, err = r.Client.Record(ctx, space, r.Collection, id, r.Version)
-				}
-				if record != nil {
-					shown[i] = append(shown[i], id)
+			for _, id := range slices.DeleteFunc(taken, func(id string) bool { return r.hasRow(space, id) }) {
+				_, err := r.Client.DeletedRecord(ctx, space, r.Collection, id, r.Version)
+				if problem, _ := errors.AsType[*model.Problem](err); err != nil && !admin.Is(err, model.NoRecord) {
+					return err
+				} else if err == nil || problem.MovedTo == "" {
+					held[i] = append(held[i], id)
 				}
 			}
 			return err
 		})
 	}
-	return shown, group.Wait()
+	return held, group.Wait()
 }
 
 func (r *run) hasRow(space, id string) bool {
@@ -198,7 +193,8 @@ func (r *run) refuseNamesakes() {
 	for _, it := range r.later {
 		for _, space := range it.namesakes {
 			if it.err == nil && !r.hasRow(space, it.row.id) {
-				it.err = fmt.Errorf("%s has a record with the id %.60q: move that to %s with `shapeshift space move`, or give --twins %s if this is another",
+				it.err = fmt.Errorf("%s has a record with the id %.60q, or has deleted or erased one: move that to %s with `shapeshift space move`, "+
+					"take the row out of the source, or give --twins %s if this is another",
 					space, it.row.id, it.space, NewRecord)
 			}
 		}

@@ -94,7 +94,7 @@ func (r *run) mendExposed(ctx context.Context, space *spaceState, rows []*item) 
 		if err := r.readRecord(ctx, space, it); err != nil {
 			return err
 		}
-		it.ops, it.seen = nil, seen
+		it.ops, it.said, it.seen = nil, nil, seen
 		changed := slices.DeleteFunc(it.row.differences(it.record), func(path string) bool { return !slices.Contains(paths, path) })
 		for _, path := range slices.Concat(changed, it.row.followers(changed)) {
 			op := it.record.op(lens.Update)

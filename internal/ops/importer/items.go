@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -64,7 +63,7 @@ func (r *run) settleItems(ctx context.Context, rows []*item) error {
 	}
 	takers := map[int]*item{} // by line
 	for _, it := range rows {
-		if len(it.claims) == 0 {
+		if len(it.claims) == 0 && !it.restatesDrop {
 			continue
 		} else if err := r.bring(ctx, it, free); err != nil {
 			return err
@@ -108,7 +107,7 @@ func (r *run) readDeleted(ctx context.Context, it *item, id recordID) (*node, er
 		return r.shape.named(id.collection).read(id.id, deleted)
 	case !admin.Is(err, model.NoRecord):
 		return nil, err
-	case strings.HasSuffix(problem.Detail, "has been erased"): // another id would bring its values back
+	case isErased(err): // another id would bring its values back
 		it.err = fmt.Errorf("%s: take it out of the source", problem.Detail)
 	default:
 		it.err = errItemTaken(id)
@@ -146,7 +145,7 @@ func (n *node) deletion() lens.NamedOp {
 func nextWave(waiting []*item) (wave, rest []*item) {
 	for _, it := range waiting {
 		if bad := slices.IndexFunc(it.takers, func(taker *item) bool { return taker.err != nil }); bad >= 0 {
-			it.err = cmp.Or(it.err, fmt.Errorf("it gives an item to line %d, which is bad", it.takers[bad].line))
+			it.err = cmp.Or(it.err, errTaker(it.takers[bad]))
 		}
 		if it.err == nil && slices.ContainsFunc(it.takers, func(taker *item) bool { return !taker.hasGone }) {
 			rest = append(rest, it)
@@ -161,6 +160,15 @@ func nextWave(waiting []*item) (wave, rest []*item) {
 		it.hasGone = true
 	}
 	return wave, rest
+}
+
+// errTaker returns why a row cannot give an item to one that is bad. If that one is looked up again, so is this.
+func errTaker(taker *item) error {
+	err := fmt.Errorf("it gives an item to line %d, which is bad", taker.line)
+	if _, is := errors.AsType[overtaken](taker.err); is {
+		return overtaken{err}
+	}
+	return err
 }
 
 func errItemTaken(id recordID) error {

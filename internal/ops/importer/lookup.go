@@ -65,7 +65,9 @@ func (r *run) lookUp(ctx context.Context, space *spaceState, rows []*item) error
 		if admin.Is(err, model.Forbidden) && it.hasFollowed && !r.Upsert {
 			it.exists = true
 		} else if admin.Is(err, model.Forbidden) && it.hasFollowed {
-			it.err = fmt.Errorf("its record has moved to %s: %w", space.name, err)
+			if it.exists, it.ops = true, nil; it.leftBehind == nil || !it.agreesWith(it.leftBehind) {
+				it.err = fmt.Errorf("its record has moved to %s: %w", space.name, err)
+			}
 		} else if admin.Is(err, model.Forbidden) && space.name != r.Space {
 			it.err = err
 		} else if err != nil {
@@ -99,6 +101,8 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 	if r.Upsert && it.record != nil {
 		if err := r.readItemBases(ctx, it, taken); err != nil {
 			return err
+		} else if err := r.readReparented(ctx, space, it); err != nil {
+			return err
 		} else if err := r.compare(ctx, it); err != nil {
 			return err
 		}
@@ -115,7 +119,7 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 		}
 	}
 	switch {
-	case !it.exists && it.hasFollowed:
+	case !it.exists && it.hasFollowed && it.baseOfRecord() == nil:
 		it.err = fmt.Errorf("its record has moved to %s, which does not have it yet: run the import again", it.space)
 	case !it.exists && len(it.claims) > 0:
 		_, err := r.readDeleted(ctx, it, it.claims[0])
@@ -123,18 +127,17 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 		return err
 	case !it.exists && it.baseOfRecord() != nil: // somebody has deleted an array's item
 		it.exists, it.ops = true, nil
-		it.row.leaveOutEmpty(it.row.paths()...)
-		if !it.row.agrees(it.baseOfRecord()) {
+		if !it.agreesWith(it.baseOfRecord()) {
 			it.err = errGone(it.row.key())
 		}
 	case !it.exists:
 		it.err = it.unfit
 	case it.record == nil:
 		it.claims = nil
-		return r.seekAbsent(ctx, it, taken)
+		return r.seekAbsent(ctx, space, it, taken)
 	case it.hasMadeID(): // a row whose id is made from its values cannot have changed
 	case !r.Upsert:
-		return cmp.Or(r.compare(ctx, it), r.judgeDifference(ctx, it, taken))
+		return cmp.Or(r.compare(ctx, it), r.judgeDifference(ctx, space, it, taken))
 	case len(it.claims) > 0: // the comparison has found what it drops. It is judged once it has the items that it claims
 		it.err = nil
 	}
@@ -156,7 +159,7 @@ func (r *run) readRecord(ctx context.Context, space *spaceState, it *item) (err 
 		return err
 	}
 	it.record, err = r.shape.read(it.row.id, record)
-	it.seen = *stored.seen
+	it.seen, it.compared = *stored.seen, *stored.seen
 	return err
 }
 

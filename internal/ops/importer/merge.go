@@ -32,6 +32,8 @@ type change struct {
 	entries map[string][]lens.NamedOp
 	// restated has the paths to write even if they are stored already, so that the next import has them as its base.
 	restated map[string]bool
+	// said has the cells that need no write, and that the base lacks.
+	said map[string]any
 	// isOrdered has the lists whose order is to be written, and isPlaced says that of the item's parent.
 	isOrdered map[string]bool
 	isPlaced  bool
@@ -41,6 +43,7 @@ type change struct {
 func (p *plan) merge() {
 	it := p.it
 	if len(it.bases) == 0 {
+		p.pinUnsaid(it.row, it.record)
 		return
 	}
 	m := merger{p, it.record.addPlaces(map[recordID]placed{}), it.baseOfRecord().addPlaces(map[recordID]placed{})}
@@ -58,7 +61,7 @@ func (m merger) node(given, base, stored *node) *node {
 	merged.nulls, merged.defaulted = given.nulls, given.defaulted
 	merged.change = change{
 		bases: map[string]any{}, rebased: map[string]any{}, arrays: map[string]any{},
-		entries: map[string][]lens.NamedOp{}, restated: map[string]bool{}, isOrdered: map[string]bool{},
+		entries: map[string][]lens.NamedOp{}, restated: map[string]bool{}, isOrdered: map[string]bool{}, said: map[string]any{},
 	}
 	if stored == nil {
 		maps.Copy(merged.values, given.values)
@@ -68,6 +71,7 @@ func (m merger) node(given, base, stored *node) *node {
 			m.field(path, merged, given, base, stored)
 		}
 	}
+	m.say(merged, merged.said)
 	for _, path := range slices.Sorted(maps.Keys(given.items)) {
 		m.list(path, merged, given.items[path], cmp.Or(base, new(node)).items[path], stored)
 	}
@@ -87,13 +91,26 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 		return
 	}
 	// Where no import has written, a row's value is a change even if it is the default.
-	isUnchanged := f.has(was, v) && (base != nil || v == nil || isStored || f.list != nil)
+	isUnsaid := base != nil && m.it.isUnsaid(given, path)
+	isNew := base == nil || isUnsaid && m.it.unsaid[given.key()].Sure && !f.isComputed()
+	isUnchanged := f.has(was, v) && (!isNew || v == nil || isStored || f.list != nil)
+	if v == nil && !given.nulls[path] && !isStored { // an empty cell is the same whatever the default has become
+		isUnchanged = isUnchanged || isUnsaid || f.wasDefault(was) && !same(f.Type, was, have)
+	}
+	needsNoWrite := isUnchanged || isStored
+	isSaid := needsNoWrite && v != nil && given.canSay(path) && (!isUnchanged || m.it.lacks(given, path))
+	followsFormula := isStored && f.isComputed()
+	if isSaid && followsFormula && !isUnchanged {
+		m.pin(stored, path)
+	} else if isSaid && !followsFormula {
+		merged.said[path] = f.wanted(was, v, nil)
+	}
 	switch {
-	case isUnchanged && isStored:
+	case isStored && (isUnchanged || isSaid):
 		merged.values[path] = v
-	case isUnchanged && !m.movesItem(given, base):
-		m.it.isKept = true
-	case items.IsCut(f.Type) && f.list == nil && !isUnchanged:
+	case isUnchanged:
+		m.it.isKept = m.it.isKept || !same(f.Type, was, have)
+	case items.IsCut(f.Type) && f.list == nil:
 		m.array(path, merged, f.wanted(was, v, &m.refusal), was, have)
 	case slices.Contains(given.implied, path):
 		merged.values[path] = v
@@ -102,7 +119,7 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 		merged.values[path], m.it.isContested = v, m.it.isContested || isOthers && !isStored
 		// A figure in a source is a count, and no difference to add to what others have counted.
 		isRecount := isOthers && f.slot != nil && m.t.MergeRule(f.slot, m.Version) == schema.MergeSum
-		if !isRecount && !isUnchanged && (base != nil || isStored || f.list != nil) {
+		if !isRecount && (!isNew || isStored || f.list != nil) {
 			merged.bases[path] = was
 		}
 		if isStored && f.list == nil {
@@ -117,6 +134,8 @@ func (m merger) array(path string, merged *node, wanted, base, stored any) {
 	result := f.overlay(nil).rebase(f.Type, base, wanted, stored)
 	if result.losesOrder {
 		m.refuseOrder(path)
+	} else if result.changesRemoved {
+		m.refusal = cmp.Or(m.refusal, fmt.Errorf("it changes an item of %s which somebody has removed: put the item back, or take it out of the source", path))
 	}
 	merged.arrays[path], merged.restated[path] = wanted, true
 	if !same(f.Type, result.value, stored) {
@@ -127,13 +146,6 @@ func (m merger) array(path string, merged *node, wanted, base, stored any) {
 
 // has reports whether a field's value is as a row gives it.
 func (f *field) has(have, given any) bool { return same(f.Type, have, f.wanted(have, given, nil)) }
-
-// movesItem reports whether a row gives an array's item to another record. The item then counts as imported with all that it has,
-// so none of the row's values can be left out.
-func (m merger) movesItem(given, base *node) bool {
-	source := given.source
-	return source != nil && base != nil && given.values[source.Parent] != nil && given.values[source.Parent] != base.values[source.Parent]
-}
 
 // list merges the items of one list. Those that others have added stay, and those that others have taken away stay away.
 func (m merger) list(path string, merged *node, given, imported []*node, parent *node) {
@@ -151,7 +163,7 @@ func (m merger) list(path string, merged *node, given, imported []*node, parent 
 		was := m.baseOf(named.key(), imported)
 		isHere := slices.Contains(stored, found.node)
 		if !isHere && (was.isDisplaced || isImported[named.id]) {
-			m.leaveAway(&named, was.node, isImported[named.id] || m.imported[named.key()].node == nil)
+			m.leaveAway(&named, was.node, isImported[named.id] || m.imported[named.key()].node == nil && cmp.Or(was.parent, parent.id) == parent.id)
 			continue
 		}
 		next := m.node(&named, was.node, found.node)
@@ -165,7 +177,7 @@ func (m merger) list(path string, merged *node, given, imported []*node, parent 
 		if found := m.stored[item.key()]; !isListed[item.id] && found.node != nil {
 			found.base = item
 		} else if found.node == nil && !slices.Contains(ids, item.id) {
-			m.restateDelete(item.key())
+			m.restateDrop(item.key())
 		}
 	}
 	isOthers := func(item *node) bool { return !isListed[item.id] && !isImported[item.id] }
@@ -225,6 +237,16 @@ func (m merger) leaveAway(item, base *node, isInPlace bool) {
 		m.refusal = cmp.Or(m.refusal, fmt.Errorf("it changes the item %.60q of %s, which somebody has deleted, moved or hidden: "+
 			"put the item back, or take it out of the source", item.id, item.name))
 	}
+}
+
+// restateDrop is restateDelete for an item of a row. It is put off like any drop, since another row may list the item.
+func (m merger) restateDrop(item recordID) {
+	if m.isAllRead && m.lines[keyOf(m.it.space, item)] != 0 {
+		return
+	}
+	before := len(m.restating)
+	m.restateDelete(item)
+	m.it.restatesDrop = m.it.restatesDrop || len(m.restating) > before
 }
 
 // restateDelete has the import delete an item that its row has dropped, if somebody else has deleted it already.

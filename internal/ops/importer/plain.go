@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -102,8 +103,10 @@ func (m merger) readEntries(f *field, parent recordID) *plainEntries {
 	list := &plainEntries{shape: m.shape.named(f.list.Name), path: f.list.Fields[0].Path, stored: map[string]string{}, imported: map[string]string{}}
 	entries, err := m.itemsEver(m.ctx, m.it.space, parent, f.list)
 	list.free = slices.Sorted(maps.Keys(entries))
-	bases, failure := m.askBases(m.ctx, m.it.space, list.shape, list.free)
-	m.failure = cmp.Or(m.failure, err, failure)
+	bases := map[recordID]base{}
+	if m.failure = cmp.Or(m.failure, err); len(list.free) > 0 {
+		m.failure = cmp.Or(m.failure, m.askBases(m.ctx, m.it.space, list.shape, model.AskImported{IDs: list.free, Own: true}, bases, nil))
+	}
 	for id, entry := range entries {
 		if entry != nil {
 			list.stored[id] = f.textOf(entry[list.path])

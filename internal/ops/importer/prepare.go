@@ -72,7 +72,7 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 	nullErr := r.settleNulls(it.row)
 	it.row.leaveOutEmpty(r.shape.implied...)
 	create := it.row.op(lens.Create)
-	create.Set = it.row.whole()
+	create.Set = it.row.withItemIDs().whole()
 	if it.ops, it.unfit = []lens.NamedOp{create}, r.check(create); it.unfit != nil && !r.Upsert {
 		return it.unfit
 	}
@@ -116,22 +116,22 @@ func (r *run) makeIDs(it *item, row Row, set map[string]any, encoded []byte) {
 		part, _ := r.shape.read("", map[string]any{t.Path: set[t.Path]}) // the whole row has been read
 		return part.content(true)
 	}
-	meaning, hasIgnored := r.meaning(row, true, respelled)
+	meaning := r.meaning(row, true, respelled)
 	it.row.id, it.otherIDs = r.madeID(it.space, meaning), []string{r.madeID(it.space, encoded)}
-	if former, _ := r.meaning(row, true, func(t *target) any { return canonical(t.Kind, set[t.Path]) }); !slices.Equal(former, meaning) {
+	if former := r.meaning(row, true, func(t *target) any { return canonical(t.Kind, set[t.Path]) }); !slices.Equal(former, meaning) {
 		it.otherIDs = append(it.otherIDs, r.madeID(it.space, former))
 	}
 	prefer := func(id string) { it.row.id, it.otherIDs = id, append(it.otherIDs, it.row.id) }
-	if hasIgnored {
-		prefer(it.row.marked(it.row.id))
+	prefer(it.row.marked(it.row.id))
+	it.marks = []string{it.row.mark()}
+	if !r.ignoresColumns() {
+		return
 	}
-	if r.ignoresColumns() {
-		shared, _ := r.meaning(row, false, respelled)
-		if it.sharedID = it.row.marked(r.madeID(it.space, append(shared, SameRecord...))); r.Twins == SameRecord {
-			prefer(it.sharedID)
-		} else {
-			it.otherIDs = slices.Insert(it.otherIDs, 0, it.sharedID)
-		}
+	shared := r.meaning(row, false, respelled)
+	if it.sharedID = it.row.marked(r.madeID(it.space, append(shared, SameRecord...))); r.Twins == SameRecord {
+		prefer(it.sharedID)
+	} else {
+		it.otherIDs = slices.Insert(it.otherIDs, 0, it.sharedID)
 	}
 }
 
@@ -139,13 +139,13 @@ func (it *item) hasMadeID() bool { return it.otherIDs != nil }
 
 // meaning is the same for a row however a spreadsheet has spelled its headings and values. It can have the ignored columns,
 // since they may be all that tells two rows apart, but not those with no heading, which number the rows.
-func (r *run) meaning(row Row, withIgnored bool, valueOf func(*target) any) (_ []byte, hasIgnored bool) {
+func (r *run) meaning(row Row, withIgnored bool, valueOf func(*target) any) []byte {
 	var parts []string
 	for column, v := range row.Values {
 		t := r.targets[column]
 		if r.isNull(t, v) || t.Path == "" && r.unheaded[column] || t.ignored && !withIgnored {
 			continue
-		} else if hasIgnored = hasIgnored || t.ignored; t.Path != "" {
+		} else if t.Path != "" {
 			v = valueOf(t)
 		} else if text, isText := textOf(v); isText {
 			v = strings.ToLower(withoutZeros(cmp.Or(readNumber(text, "point"), strings.TrimSpace(text))))
@@ -154,7 +154,7 @@ func (r *run) meaning(row Row, withIgnored bool, valueOf func(*target) any) (_ [
 		parts = append(parts, string(part))
 	}
 	slices.Sort(parts)
-	return []byte(strings.Join(parts, "")), hasIgnored
+	return []byte(strings.Join(parts, ""))
 }
 
 // madeID returns an id for a row that has none. Equal rows are told apart by their turn.
@@ -224,11 +224,11 @@ func (r *run) claim(it *item) error {
 	own := map[xxh3.Uint128]int{}
 	for i, record := range append([]recordID{it.row.key()}, it.listed()...) {
 		key := keyOf(it.space, record)
-		if first := r.lines[key]; own[key] != 0 {
+		if first := cmp.Or(r.lines[key], it.line); own[key] != 0 {
 			return fmt.Errorf("two items of %s have the same id, %.60q", record.collection, record.id)
-		} else if first != 0 && i == 0 {
+		} else if first != it.line && i == 0 {
 			return fmt.Errorf("line %d has the same id, %.60q", first, record.id)
-		} else if first != 0 {
+		} else if first != it.line {
 			return fmt.Errorf("line %d has an item of %s with the same id, %.60q: %s", first, record.collection, record.id, itemAdvice)
 		}
 		own[key] = it.line

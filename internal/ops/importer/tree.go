@@ -144,6 +144,22 @@ func (s *shape) newNode(id string) *node {
 
 func (n *node) key() recordID { return recordID{n.name, n.id} }
 
+// clone returns a copy of n, which may be nil, to whose lists items can be added.
+func (n *node) clone() *node {
+	if n == nil {
+		return nil
+	}
+	copied := *n
+	copied.items = map[string][]*node{}
+	for path, items := range n.items {
+		copied.items[path] = make([]*node, len(items))
+		for i, item := range items {
+			copied.items[path][i] = item.clone()
+		}
+	}
+	return &copied
+}
+
 // read makes a tree of an object that may nest, and whose keys may hold dots.
 func (s *shape) read(id string, object map[string]any) (*node, error) {
 	n := s.newNode(id)
@@ -300,6 +316,13 @@ func (f *field) wanted(have, given any, doubt *error) any {
 		return f.fallback
 	}
 	return f.overlay(doubt).value(f.Type, have, given)
+}
+
+// wasDefault reports whether a value is one that an empty cell has given a field, which may be nil, in some version.
+func (f *field) wasDefault(v any) bool {
+	return f != nil && f.slot != nil && slices.ContainsFunc(f.slot.Field(), func(form *lens.Slot) bool {
+		return form.Def.Type.Kind == f.Kind && form.Def.Default != nil && same(f.Type, form.Def.Default, v)
+	})
 }
 
 func (f *field) overlay(doubt *error) overlay {

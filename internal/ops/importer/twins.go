@@ -72,12 +72,13 @@ func (r *run) noteTwins(space *spaceState, it *item) {
 		space.hasRow[it.row.id] = true
 		space.noteGone(it.row.id)
 	} else if r.mayHaveTwins(it) {
-		it.hasTwins = space.byMark[it.row.mark()] != nil || space.unknown > 0
+		hasTwin := func(mark string) bool { return space.byMark[mark] != nil }
+		it.hasTwins = slices.ContainsFunc(it.marks, hasTwin) || space.unknown > 0 && r.ignoresColumns()
 	}
 }
 
 func (r *run) mayHaveTwins(it *item) bool {
-	return it.hasMadeID() && r.ignoresColumns() && r.Twins != NewRecord
+	return it.hasMadeID() && r.Twins != NewRecord
 }
 
 // seekTwins learns of the earlier twins of some rows. A space lists no record that has gone, so it is asked for those by their marks.
@@ -85,7 +86,7 @@ func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) er
 	var marks []string
 	for _, it := range rows {
 		if r.mayHaveTwins(it) {
-			marks = append(marks, it.row.mark())
+			marks = append(marks, it.marks...)
 		}
 	}
 	if marks != nil && space.byMark == nil {
@@ -122,23 +123,35 @@ func (r *run) loadTwins(ctx context.Context, space *spaceState) error {
 		}
 	}
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(marks)), model.MaxIDs) {
-		bases, err := r.askBases(ctx, space.name, r.shape, ids)
-		if err != nil {
+		bases := map[recordID]base{}
+		if err := r.askBases(ctx, space.name, r.shape, model.AskImported{IDs: ids}, bases, nil); err != nil {
 			return err
 		}
 		for _, id := range ids {
 			if imported := bases[recordID{r.Collection, id}].node; imported != nil {
 				marks[id] = imported.mark()
 			}
-			// An id lacks the mark if an earlier release made it, or its row had no ignored value.
+			// An id lacks the mark if an earlier release made it.
 			for _, mark := range slices.Compact([]string{id[:model.MarkDigits], marks[id]}) {
 				space.byMark[mark] = append(space.byMark[mark], id)
 			}
 		}
 	}
-	answer, err := r.askImported(ctx, space.name, r.Collection, []string{})
+	answer, err := r.askImported(ctx, space.name, r.Collection, model.AskImported{IDs: []string{}})
 	space.unknown = answer.Gone
 	return err
+}
+
+// freeTwin returns a record with one of some marks that no row stands for, or "".
+func (t *twins) freeTwin(marks []string) string {
+	for _, mark := range marks {
+		for ; len(t.byMark[mark]) > 0; t.byMark[mark] = t.byMark[mark][1:] {
+			if id := t.byMark[mark][0]; !t.hasRow[id] {
+				return id
+			}
+		}
+	}
+	return ""
 }
 
 // settleTwins decides on each new row that has an earlier twin for which the whole source has no row.
@@ -147,32 +160,26 @@ func (r *run) settleTwins(space *spaceState, rows []*item) {
 		if !it.hasTwins {
 			continue
 		}
-		mark := it.row.mark()
-		free := slices.IndexFunc(space.byMark[mark], func(id string) bool { return !space.hasRow[id] })
-		if free < 0 {
-			delete(space.byMark, mark)
+		if id := space.freeTwin(it.marks); id == "" {
 			r.judgeUnknownTwins(space, it)
-			continue
-		}
-		space.byMark[mark] = space.byMark[mark][free:]
-		if id := space.byMark[mark][0]; r.Twins == SameRecord {
+		} else if r.Twins == SameRecord {
 			it.exists, it.ops, space.hasRow[id] = true, nil, true
 		} else {
-			it.err = fmt.Errorf("only an ignored column tells it from the row that made the record %q: give --twins %s if they are one record, or --twins %s",
-				id, SameRecord, NewRecord)
+			it.err = fmt.Errorf("only an ignored column tells it from the row that made the record %q, or a heading or a field has changed since: "+
+				"give --twins %s if they are one record, or --twins %s", id, SameRecord, NewRecord)
 		}
 	}
 }
 
 // judgeUnknownTwins decides on a new row that has no twin, unless that is among the records whose values the space no longer has.
 func (r *run) judgeUnknownTwins(space *spaceState, it *item) {
-	if space.unknown <= 0 {
+	if space.unknown <= 0 || !r.ignoresColumns() {
 		return
 	}
 	why := fmt.Sprintf("%s no longer has the values of %d of its imported records, which have moved or been erased", space.name, space.unknown)
 	if r.Twins != SameRecord {
 		it.err = fmt.Errorf("%s, and only an ignored column may tell it from one of those: take it out of the source, or give --twins %s", why, NewRecord)
 	} else {
-		it.doubt = why + ". If release 0.2 imported them, a row of theirs becomes a new record"
+		it.doubt = why + ". If release 0.2 imported them, or release 0.3 or 0.4 while their ignored cells were empty, a row of theirs becomes a new record"
 	}
 }

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +22,8 @@ type plan struct {
 	listed map[recordID]*node
 	// restating are the ops that repeat what others have done to a list, so that the base has it. They come before the rest.
 	ops, restating []lens.NamedOp
+	// said are those that come after the rest: see said.go.
+	said []lens.NamedOp
 	// dropped are the items that leave the record's lists.
 	dropped []*node
 	// refusal makes the row bad, and failure ends the import.
@@ -32,7 +33,7 @@ type plan struct {
 // compare finds how a record differs from its row, and the ops that change just that. It leaves the dropped items to the caller.
 func (r *run) compare(ctx context.Context, it *item) error {
 	p := r.makePlan(ctx, it)
-	if it.ops, it.dropped = append(p.restating, p.ops...), p.dropped; r.Upsert {
+	if it.ops, it.said, it.dropped = append(p.restating, p.ops...), p.said, p.dropped; r.Upsert {
 		it.err = cmp.Or(p.refusal, r.check(it.ops...))
 	}
 	return p.failure
@@ -51,6 +52,7 @@ func (r *run) makePlan(ctx context.Context, it *item) *plan {
 		}
 	}
 	it.differs = p.change(it.row, it.record, lens.NamedOp{})
+	p.sayItem()
 	return p
 }
 
@@ -75,8 +77,8 @@ func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
 	if len(op.Set) > 0 || op.Parent != "" || op.Position != "" {
 		p.ops = slices.Insert(p.ops, first, op)
 	}
-	for _, path := range p.toPin(row, stored, differs) { // only an op that sets nothing else surely writes a value that is on show
-		p.ops = append(p.ops, lens.NamedOp{Op: op.Op, Collection: op.Collection, ID: op.ID, Set: map[string]any{path: stored.values[path]}})
+	for _, path := range p.toPin(row, stored, differs) {
+		p.pin(stored, path)
 	}
 	return differs
 }
@@ -106,7 +108,7 @@ func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 		if op.Set[path] = nil; !p.keepsFirst(f.list, stored.key(), have) {
 			p.checkDrop(f.list, stored.key())
 		}
-	case given == nil && !row.nulls[path] && p.followsFormula(stored, f):
+	case given == nil && !row.nulls[path] && (p.it.isUnsaid(stored, path) || p.followsFormula(stored, f)):
 		row.leaveOutEmpty(path) // as for a new record
 	case f.list != nil && !showsFirst(f.list): // an update replaces such a list only if it says what it replaces
 		whole := *op
@@ -134,6 +136,12 @@ func (p *plan) changeList(list *shape, parent recordID, given, stored []*node, i
 	found, places := p.find(list, given, stored), map[*node]int{}
 	for i, item := range stored {
 		places[item] = i
+	}
+	for i, item := range given {
+		if found[i] == nil && item.id == "" {
+			p.checkErased(list, parent.id)
+			break
+		}
 	}
 	// New items stand last. One that comes from elsewhere has its old position.
 	isInOrder, last := !isOrdered, 0
@@ -231,7 +239,7 @@ func (n *node) likeness() any {
 
 // create adds the ops for a new item. op has its parent, and perhaps its position.
 func (p *plan) create(item *node, op lens.NamedOp) {
-	op.Op, op.Collection, op.ID, op.Set = lens.Create.String(), item.name, cmp.Or(item.id, rand.Text()), item.filled()
+	op.Op, op.Collection, op.ID, op.Set = lens.Create.String(), item.name, cmp.Or(item.id, item.newItemID(op.Parent)), item.filled()
 	p.ops = append(p.ops, op)
 	for _, path := range item.defaulted {
 		p.refusal = cmp.Or(p.refusal, item.errNull(path))

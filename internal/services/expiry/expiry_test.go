@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -37,6 +39,7 @@ type rig struct {
 	keeper     *keeper
 	translator *lens.Translator
 	seq        uint64
+	author     string // of the next edits, if not Ana
 }
 
 func start(t *testing.T, config Config, laterVersions ...string) *rig {
@@ -66,7 +69,7 @@ func (r *rig) log(ops []lens.Op, effects ...lens.Effect) {
 	r.seq++
 	r.Do(crew, func(tx *lead.Tx) {
 		tx.Append(&wire.Change{
-			Author: "ana", Writer: 1, Seq: r.seq, Version: 1, Edits: wire.MakeEdits(string((&wire.Edit{Ops: ops}).Append(nil))),
+			Author: cmp.Or(r.author, "ana"), Writer: 1, Seq: r.seq, Version: 1, Edits: wire.MakeEdits(string((&wire.Edit{Ops: ops}).Append(nil))),
 			Results: wire.PackResults(wire.Result{Effects: effects}),
 		})
 	})
@@ -242,4 +245,25 @@ func TestASpaceDoesNotAgeByTheTimeThatItsNewShardHasRun(t *testing.T) {
 	if horizon := a.Advance(100*retention, retention, 5); horizon != 0 {
 		t.Errorf("the horizon is %d", horizon)
 	}
+}
+
+func TestTheIDOfAnImportedRecordStaysTakenOnceItHasExpired(t *testing.T) {
+	r := start(t, Config{keptDeletes: 1})
+	importer := lens.SayingPrefix + "AAAAAAAA"
+	r.author = importer
+	r.create("jobs", "deleted by Ana", nil)
+	r.deleted("dropped by the source", nil)
+	r.author = ""
+	r.write(r.job("deleted by Ana"), lens.DeletedSlot, lens.True)
+	r.deleted("never imported", nil)
+	r.deleted("latest", nil)
+	r.pass(aRetention)
+	r.expectJobs(1, "latest")
+	r.View(crew, func(v *space.View) {
+		for id, want := range map[string]bool{"deleted by Ana": true, "dropped by the source": false, "never imported": false} {
+			if _, isTaken := seat.Read(v, r.job(id)).Owner(); isTaken != want {
+				t.Errorf("the id %q is taken: %v", id, isTaken)
+			}
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -125,6 +126,7 @@ func (s *sweep) announce(records []lens.Key, effectsOn func(*space.View, *family
 			for i := range effects {
 				if effects[i].Kind == lens.Drop {
 					bequeath(tx, effects[i].Record.Key)
+					keepImportedID(tx, effects[i].Record.Key)
 				}
 			}
 			for part := range slices.Chunk(effects, maxEntryEffects) {
@@ -145,6 +147,19 @@ func (s *sweep) closeConflicts(v *space.View, _ *family, k lens.Key) []lens.Effe
 		return nil
 	}
 	return []lens.Effect{{Record: lens.Address{Key: k}, Closed: ids}}
+}
+
+// keepImportedID keeps the id taken of a record that is about to go, if an import has written it and somebody else has deleted it.
+// The source may still have its row.
+func keepImportedID(tx *lead.Tx, k lens.Key) {
+	record := tx.Whole(k)
+	if !record.Deleted() || record.Last(lens.DeletedSlot).IsImport() || record.Last(lens.DeletedSlot).IsRevert() {
+		return
+	} else if resolve.Imported(tx.Translator(), k.Table, record).Record != nil {
+		own := seat.Read(tx.View, k).Of(record.Home)
+		own.Bound = true
+		seat.Put(tx, k, own)
+	}
 }
 
 // drop returns the effects that drop a deleted record with all that goes with it, children first, or nil if it must stay.

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lower"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -63,6 +64,8 @@ type Lowering struct {
 	Horizon uint64
 	// WentTo is [resolve.Record.WentTo] for a record of the space.
 	WentTo func(holder lens.Key, row string) (lens.Key, bool)
+	// Whole returns a record with its ledger. The same holds of it as of Records.
+	Whole func(lens.Key) *resolve.Record
 	// OnlyNew is that of the [Request].
 	OnlyNew bool
 	// Rejected returns the code with which an earlier edit of the writer was rejected, or "".
@@ -95,6 +98,7 @@ func (w *work) lower(e *edit) *lens.Error {
 	if visit := w.request.Visit; visit != nil && w.run.Space != w.tx.Name() && visit.Stay > 0 {
 		e.lowering.Horizon = cmp.Or(visit.Left, visit.Stay-1)
 	}
+	e.lowering.Whole = func(key lens.Key) *resolve.Record { return w.openMarks().Record(key.Table, key.ID) }
 	ops, err := w.config.Lower(e.lowering)
 	if err == nil {
 		e.body = wire.Freeze((&wire.Edit{Ops: ops}).Append(nil))

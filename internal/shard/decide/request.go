@@ -391,3 +391,6 @@ func DecodeReply(encoded []byte) (a Reply, _ error) {
 	}
 	return a, r.End()
 }
+
+// isNeverHeld reports whether an edit that a rule cannot judge is refused. An import reports its row as bad, and sends it again.
+func (q *Request) isNeverHeld() bool { return q.OnlyNew || lens.IsImport(q.Author) }

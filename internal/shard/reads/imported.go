@@ -2,9 +2,11 @@ package reads
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -18,22 +20,107 @@ var Imported = define("imported", func(s *scene) (model.Imported, *model.Problem
 	if s.table == nil {
 		space.addRows(answer.Records)
 		return answer, nil
-	} else if len(s.IDs) == 0 {
+	} else if len(s.IDs) == 0 && s.Importer == nil {
 		answer.Gone = s.countGone()
+	} else if len(s.IDs) == 0 && s.table.Link != nil {
+		space.addReparented(answer.Records)
 	}
 	for _, id := range s.IDs {
-		space.hasMetOthers = false
-		imported, present := space.Record(s.table.Slot, id), s.Record(s.table.Slot, id)
-		values := s.t.Contents(s.Version, s.table.Identity(), id, imported, space)
-		if !space.hasMetOthers {
-			continue
-		}
-		s.use(weigh(values))
-		hasMoved := s.table.Link != nil && imported != nil && imported.Text(s.table.Link.Slot) != present.Text(s.table.Link.Slot)
-		answer.Records[id] = model.ImportedRecord{Values: values, Displaced: hasMoved || present.Deleted() && !imported.Deleted()}
+		space.add(answer.Records, id)
 	}
+	answer.Unsaid = space.unsaid
 	return answer, nil
 })
+
+// add adds a record, if somebody else has written to it or moved it.
+func (i *importedSpace) add(records map[string]model.ImportedRecord, id string) {
+	s, key := i.scene, lens.Key{Table: i.scene.table.Slot, ID: id}
+	present := s.Record(key.Table, id)
+	i.bases, i.departed = map[lens.Key]resolve.Base{}, nil
+	if !present.Exists() && s.Importer != nil {
+		i.departed = i.leftWith(key)
+	}
+	i.hasMetOthers = i.departed != nil
+	imported := i.Record(key.Table, id)
+	record := model.ImportedRecord{Values: s.t.Contents(s.Version, s.table.Identity(), id, imported, i)}
+	if i.noteUnsaid(s.table, id, record.Values); !i.hasMetOthers {
+		return
+	}
+	s.use(weigh(record.Values))
+	record.Displaced = i.departed != nil || present.Deleted() && !imported.Deleted()
+	if link := s.table.Link; link != nil && imported != nil {
+		parent := imported.Text(link.Slot)
+		if record.Displaced = record.Displaced || parent != present.Text(link.Slot); record.Displaced {
+			record.Parent = parent
+		}
+	}
+	records[id] = record
+}
+
+// leftWith returns the records that left the space together with one, as they were then, or nil if it keeps no copy of that one.
+func (i *importedSpace) leftWith(key lens.Key) *lens.State {
+	owner, _ := seat.Read(i.scene.View, key).Owner()
+	if owner.IsHere() || move.Departed(i.scene.View, lens.Address{Key: key, Home: owner.Home}) == nil {
+		return nil
+	} else if i.departures[owner.Left] == nil {
+		i.departures = map[uint64]*lens.State{owner.Left: move.LeftAt(i.scene.View, owner.Left)}
+	}
+	return i.departures[owner.Left]
+}
+
+// addReparented adds the items of a list that somebody else has taken from the parents to which imports gave them.
+func (i *importedSpace) addReparented(records map[string]model.ImportedRecord) {
+	s := i.scene
+	consider := func(id string, item *lens.Record) {
+		if link := item.Last(s.table.Link.Slot); link == nil || link.IsImport() {
+			return
+		} else if i.add(records, id); records[id].Parent == "" {
+			delete(records, id)
+		}
+	}
+	for id, item := range s.Scan(s.table.Slot, "") {
+		consider(id, item)
+	}
+	for key, item := range move.DepartedRecords(s.View) {
+		if s.work(item.Weight()); key.Table == s.table.Slot && item.Exists() {
+			consider(strings.Clone(key.ID), item.Public())
+		}
+	}
+	i.unsaid = nil
+}
+
+// noteUnsaid notes what the subject's rows have not said of a record whose base has some values, and of its items.
+func (i *importedSpace) noteUnsaid(table *schema.Table, id string, values map[string]any) {
+	s, base := i.scene, i.bases[lens.Key{Table: table.Slot, ID: id}]
+	if s.Importer == nil || base.Record == nil {
+		return
+	}
+	isEarlier := func(c lens.Cell) bool { return !strings.HasPrefix(c.Author, lens.SayingPrefix) }
+	unsaid := model.Unsaid{Collection: table.Name, ID: id, Borrowed: base.IsBorrowed, Sure: !slices.ContainsFunc(base.Cells, isEarlier)}
+	for _, f := range table.Fields {
+		slot := s.t.Slot(f.Slot)
+		says := func(c lens.Cell) bool { return !c.Fill && s.t.Slot(c.Slot) != nil && s.t.Slot(c.Slot).Sets(slot) }
+		if v, _ := lens.LookUp(values, f.Path); v != nil && !slices.ContainsFunc(base.Cells, says) && !slices.Contains(s.t.Catalog().Erased(), f.Slot) {
+			unsaid.Paths = append(unsaid.Paths, f.Path)
+		}
+	}
+	if unsaid.Borrowed || unsaid.Paths != nil {
+		s.use(weigh(id) + weigh(strings.Join(unsaid.Paths, "")))
+		i.unsaid = append(i.unsaid, unsaid)
+	}
+	for _, list := range s.t.Catalog().Version(s.Version).ListsOf(table) {
+		shown, _ := lens.LookUp(values, list.List.Path)
+		items, isArray := shown.([]any)
+		if !isArray {
+			items = []any{shown}
+		}
+		for n := 0; n < len(items) && !list.List.Scalar; n++ {
+			item, _ := items[n].(map[string]any)
+			itemID, _ := item["id"].(string)
+			i.noteUnsaid(list, itemID, item)
+		}
+	}
+}
 
 // countGone counts the records with made ids that have moved away or been erased.
 func (s *scene) countGone() (count int) {
@@ -52,6 +139,12 @@ type importedSpace struct {
 	scene *scene
 	// hasMetOthers is set when a record is read to which somebody else has written.
 	hasMetOthers bool
+	// bases has those that have been read for the present record, unless it is nil.
+	bases map[lens.Key]resolve.Base
+	// departed is nil unless that record has left the space. departures has the last such records, by the position at which they left.
+	departed   *lens.State
+	departures map[uint64]*lens.State
+	unsaid     []model.Unsaid
 }
 
 // addRows adds the rows of a composite.
@@ -71,16 +164,54 @@ func (i *importedSpace) addRows(records map[string]model.ImportedRecord) {
 }
 
 func (i *importedSpace) Record(table schema.Slot, id string) *lens.Record {
-	whole := i.scene.Whole(lens.Key{Table: table, ID: id})
-	imported, isAll := resolve.Imported(i.scene.t, table, whole)
-	i.hasMetOthers = i.hasMetOthers || !isAll
-	i.scene.work(imported.Weight())
-	return i.scene.withoutErased(imported)
+	return i.base(lens.Key{Table: table, ID: id}).Record
 }
 
-// Children lacks the records that somebody has given to another parent. Those are displaced.
+func (i *importedSpace) base(key lens.Key) (base resolve.Base) {
+	s := i.scene
+	if base, isRead := i.bases[key]; isRead {
+		return base
+	}
+	whole := s.Whole(key)
+	if i.departed != nil && i.departed.Record(key.Table, key.ID) != nil {
+		owner, _ := seat.Read(s.View, key).Owner()
+		whole = move.Copy(s.View, lens.Address{Key: key, Home: owner.Home})
+	}
+	if s.Importer == nil {
+		base = resolve.Imported(s.t, key.Table, whole)
+	} else {
+		base = resolve.ImportedBy(s.t, key.Table, whole, *s.Importer)
+	}
+	i.hasMetOthers = i.hasMetOthers || !base.IsAll
+	s.work(base.Weight())
+	if base.Record = s.withoutErased(base.Record); i.bases != nil {
+		i.bases[key] = base
+	}
+	return base
+}
+
+// Children lacks the records that somebody has given to another parent, which are displaced, and the items that other subjects'
+// imports have added since this one's first wrote to the parent.
 func (i *importedSpace) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
-	return i.each(table, i.scene.Children(table, link, parent))
+	present := i.scene.Children(table, link, parent)
+	if i.departed != nil {
+		present = i.departed.Children(table, link, parent)
+	}
+	list := i.scene.t.Catalog().Version(i.scene.Version).TableBySlot(table)
+	if i.scene.Importer == nil || list == nil || list.List == nil {
+		return i.each(table, present)
+	}
+	return func(yield func(string, *lens.Record) bool) {
+		above := i.base(lens.Key{Table: list.Link.Table, ID: parent})
+		for id := range present {
+			item := i.base(lens.Key{Table: table, ID: id})
+			if item.Record == nil || item.IsBorrowed && !above.IsBorrowed && item.Born > above.Since {
+				continue
+			} else if !yield(id, item.Record) {
+				return
+			}
+		}
+	}
 }
 
 func (i *importedSpace) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {

@@ -56,6 +56,8 @@ type Question struct {
 	Collection, ID string
 	// Writer is the program whose notices [Conflicts] is to list too.
 	Writer string `json:",omitempty"`
+	// Importer is the subject whose bases [Imported] is to read, or nil for those that all imports share.
+	Importer *string `json:",omitempty"`
 	// Revert is what [RevertPlan] is to plan.
 	Revert *model.Revert `json:",omitempty"`
 	// IDs and Marks are those that [Known] is asked about.

@@ -7,9 +7,19 @@ func IsMadeID(id string) bool {
 	return len(id) == 2*MarkDigits && strings.Trim(id, "0123456789abcdef") == ""
 }
 
-// Imported answers [IDs] with what imports have written. It leaves out a record that nobody else has written to, or that the space lacks.
+// AskImported asks what imports have written to some records.
+type AskImported struct {
+	IDs []string `json:"ids"`
+	// Own asks for the bases of the token's subject, and not for those that all imports share. With no ids, it asks for the items of a
+	// list that somebody has given to another parent.
+	Own bool `json:"own,omitempty"`
+}
+
+// Imported answers [AskImported] with what imports have written. It leaves out a record that nobody else has written to, or that the space lacks.
 type Imported struct {
 	Records map[string]ImportedRecord `json:"records"`
+	// Unsaid answers a question about the subject's own bases, for those records and their items. It is left out where there is none.
+	Unsaid []Unsaid `json:"unsaid,omitempty"`
 	// Gone answers a question with no ids. It counts the records that have moved away or been erased, and whose ids an import may have made.
 	Gone int `json:"gone,omitempty"`
 }
@@ -20,4 +30,18 @@ type ImportedRecord struct {
 	Values Document `json:"values"`
 	// Displaced says that somebody else has deleted the record, or given it another parent.
 	Displaced bool `json:"displaced,omitempty"`
+	// Parent is the record to which imports last gave an item that is displaced.
+	Parent string `json:"parent,omitempty"`
+}
+
+// Unsaid tells what the subject's rows have not said of a record or an item.
+type Unsaid struct {
+	Collection string `json:"collection"`
+	ID         string `json:"id"`
+	// Paths are those of the fields whose values in the base come from defaults or formulas.
+	Paths []string `json:"paths,omitempty"`
+	// Sure says that no row has had a value for those. Release 0.4 left no trace of a cell whose value was on show.
+	Sure bool `json:"sure,omitempty"`
+	// Borrowed says that the whole base is from the imports of other subjects.
+	Borrowed bool `json:"borrowed,omitempty"`
 }

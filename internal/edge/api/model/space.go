@@ -28,6 +28,8 @@ type Edit struct {
 	Keep    *Keep          `json:"keep,omitempty"`
 	// Former has the places, oldest first, at which the edit was applied before a restore lost it.
 	Former []Cursor `json:"former,omitempty"`
+	// Compared is when an upsert read the records. The edit is rejected if another import has written to them since.
+	Compared Cursor `json:"compared,omitzero"`
 }
 
 // Keep settles a conflict for everybody.
