@@ -3,7 +3,8 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Pace } from "../src/base/pace.js";
 import { Replica } from "../src/replica/replica.js";
-import { SightBuilder } from "../src/replica/sight.js";
+import type { PendingOp } from "../src/replica/pending.js";
+import { SightBuilder, withOp, type Basis } from "../src/replica/sight.js";
 import { memory } from "../src/storage/memory.js";
 import { UNREADABLE } from "../src/storage/storage.js";
 import { Rows } from "../src/store/rows.js";
@@ -42,6 +43,19 @@ test("a save looks at only a few of its record's pending edits", async () => {
   await inspections.update("a", { notes: "One more" });
   expect(named.mock.calls.length).toBeLessThan(10);
   expect(db.pending).toHaveLength(BACKLOG + 2);
+});
+
+test("a wide record keeps only the latest pending save to each field on show", () => {
+  const fields = 40;
+  let basis: Basis = { home: "" };
+  for (let seq = 1; seq <= 10 * fields; seq++) {
+    const op = { writes: [{ slot: 100 + (seq % fields), value: seq }], seen: {} };
+    const part = { op, stamp: { op: { writer: 1, seq } }, layer: { writer: 1 } };
+    basis = withOp(basis, part as unknown as PendingOp, false, false);
+  }
+  const kept: number[] = [];
+  for (let laid = basis.top; laid; laid = laid.under) kept.push(laid.part.stamp.op.seq);
+  expect(kept).toEqual(Array.from({ length: fields }, (_, i) => 10 * fields - i));
 });
 
 test("a return reads each record only a few times, however long its edits wait for their feed", async () => {

@@ -51,7 +51,8 @@ export class Conflicts {
   /** Some pending settlement hid a conflict when the list was made. */
   private hasSettlements = false;
   /** The steps that will share the next commit. */
-  private batch?: { steps: Step[]; committed: Promise<void> };
+  private readonly steps: Step[] = [];
+  private committed?: Promise<void>;
 
   constructor(
     private readonly store: Store,
@@ -184,16 +185,12 @@ export class Conflicts {
 
   /** Commits a step with the others that come at the same time. A screen reads the whole list after each commit. */
   private commit(step: Step): Promise<void> {
-    const steps: Step[] = [];
-    this.batch ??= {
-      steps,
-      committed: Promise.resolve().then(() => {
-        this.batch = undefined;
+    if (this.steps.push(step) === 1)
+      this.committed = Promise.resolve().then(() => {
+        const steps = this.steps.splice(0);
         return this.store.transact((tx) => steps.forEach((each) => each(tx)));
-      }),
-    };
-    this.batch.steps.push(step);
-    return this.batch.committed;
+      });
+    return this.committed!;
   }
 
   /**

@@ -51,7 +51,7 @@ export const withOp = (
   create: makes ? part : basis.create,
 });
 
-/** How far down `without` looks. */
+/** How far down `without` looks, besides one op for each field that it has met. A record may have any number of fields. */
 const MAX_LOOKBACK = 16;
 
 /** Leaves out an op that says nothing which a later one does not. So a save does not walk all of a long backlog. */
@@ -60,10 +60,12 @@ function without(
   later: PendingOp,
   differences: boolean,
   depth = 0,
+  met = new Set<Slot>(),
 ): Laid | undefined {
-  if (!laid || depth === MAX_LOOKBACK) return laid;
+  if (!laid || depth === MAX_LOOKBACK + met.size) return laid;
   if (laid.differences === differences && isRepeated(laid.part, later)) return laid.under;
-  const under = without(laid.under, later, differences, depth + 1);
+  for (const { slot } of laid.part.op.writes) met.add(slot);
+  const under = without(laid.under, later, differences, depth + 1, met);
   return under === laid.under ? laid : { ...laid, under };
 }
 
