@@ -1742,3 +1742,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An upsert dropped every change to the array's items of a record that had moved](upsert-dropped-changes-to-items-of-a-moved-record.md)
 - [The upsert of release 0.3 overwrote a technician's work on a newer node](upsert-of-0.3-overwrote-work.md)
 - [An upsert took a default, a formula's value or a lens's for its last cell](upsert-took-a-default-or-a-formula-for-its-last-cell.md)
+- [A node with a nearly full disk kept erased values](full-node-keeps-erased-values.md)
+- [Saves to a wide record slowed down](saves-to-a-wide-record-slow-down.md)

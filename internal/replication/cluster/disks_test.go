@@ -431,3 +431,33 @@ func TestAShardMovesOffFullDisksWhileWritesWait(t *testing.T) {
 	f.replace(1, 4)
 	f.awaitGone(1)
 }
+
+// No erasure reaches such a replica, so it must not keep what it has.
+func TestAFullNodeThatCanNoLongerFollowKeepsNoOldValues(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts: ", restarts), func(t *testing.T) {
+			f := newFleet(t, 3, cluster.Config{Shards: 1, LogAge: time.Second})
+			leader, full, _ := f.roles(0)
+			f.write(leader, 3)
+			f.verifyReplicas()
+			f.disks[full].full.Store(true)
+			f.awaitStatus("a full disk", func(s cluster.Status) bool { return s.Nodes[full].Problem == "disk nearly full" })
+			f.write(leader, 1)
+			f.eventually(func() error {
+				if content, _ := readFile(f.disks[full], toyPath(0)); string(content) != "{}" {
+					return errors.New("the full node keeps its state")
+				}
+				return nil
+			})
+			if restarts {
+				f.crash(full)
+				f.start(full)
+			}
+			f.write(leader, 1)
+			f.verify()
+			f.disks[full].full.Store(false)
+			f.settle()
+			f.verifyReplicas()
+		})
+	}
+}
