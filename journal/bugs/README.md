@@ -1744,3 +1744,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An upsert took a default, a formula's value or a lens's for its last cell](upsert-took-a-default-or-a-formula-for-its-last-cell.md)
 - [A node with a nearly full disk kept erased values](full-node-keeps-erased-values.md)
 - [Saves to a wide record slowed down](saves-to-a-wide-record-slow-down.md)
+- [The correction of a misled write guesses wrongly, in silence](a-corrected-write-guesses-wrongly.md)
+- [To hide a field ends conflicts among those who see it](hiding-a-field-ends-its-conflicts.md)

@@ -6,8 +6,8 @@
 
 **Cause.** Her cursor counted as having seen the price, and the guards knew only the token that sent the edit.
 
-**Fix.** A write over null or the default, to a field that the rules hide from anybody, goes by its base and not by its cursor. See [What a cursor covers](../what-a-cursor-covers.md).
+**Fix.** A write over null or the default, to a field that the rules hide from anybody, goes by its base if that is not the present value. See [What a cursor covers](../what-a-cursor-covers.md).
 
 **Test.** [`sight_test.go`](../../internal/shard/scope/sight_test.go).
 
-**Cost.** The first write of such a field takes the full steps, whoever makes it.
+**Cost.** The first write of such a field reads its record, whoever makes it.

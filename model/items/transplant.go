@@ -1,9 +1,11 @@
 package items
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -11,11 +13,11 @@ import (
 
 // Transplant makes a change in another translation of the value on which it was made. shown is what a wrong lens gave, right is what
 // the right one gives, and saved is what somebody made of the former. Whatever she typed stays as it is, and all else is taken from the
-// right value, hidden ids included. It reports false if the two translations have too little in common to tell where a change belongs.
+// right value, hidden ids included. It reports false if it would have to guess which item is which.
 func Transplant(t schema.Type, shown, right, saved any) (_ any, ok bool) {
 	if reflect.DeepEqual(saved, shown) {
 		return right, true
-	} else if reflect.DeepEqual(shown, right) {
+	} else if reflect.DeepEqual(shown, right) || reflect.DeepEqual(saved, right) {
 		return saved, true
 	}
 	switch saved := saved.(type) {
@@ -40,13 +42,27 @@ func transplantMembers(t schema.Type, shown, right, saved Item) (_ any, ok bool)
 		} else if t.Kind != schema.Object && shown[name] != nil && right[name] == nil { // the lenses give other keys
 			return nil, false
 		}
-		if result[name], ok = Transplant(partType(t, name), shown[name], right[name], saved[name]); !ok {
+		from := name
+		if t.Kind != schema.Object && shown[name] == nil {
+			from = cmp.Or(formerKey(shown, saved, name), name)
+		}
+		if result[name], ok = Transplant(partType(t, name), shown[from], right[from], saved[name]); !ok {
 			return nil, false
 		} else if _, isSaved := saved[name]; !isSaved {
 			delete(result, name)
 		}
 	}
 	return result, true
+}
+
+// formerKey returns the key that a new member had before it was saved under another, or "".
+func formerKey(shown, saved Item, key string) string {
+	for _, former := range sortedKeys(shown) {
+		if saved[former] == nil && reflect.DeepEqual(shown[former], saved[key]) {
+			return former
+		}
+	}
+	return ""
 }
 
 // partType is [TypeAt] for JSON too, whose parts are JSON.
@@ -79,12 +95,20 @@ func TransplantPaired(t schema.Type, shown, right, saved []any, origins []int) (
 	if slices.Contains(partners, Unpaired) {
 		return nil, false
 	}
-	isSaved, isShown := make([]bool, len(right)), make([]bool, len(right))
+	isSaved, isShown, rightAt := make([]bool, len(right)), make([]bool, len(right)), map[string]int{}
+	for at, item := range right {
+		rightAt[expr.ToJSON(Strip(t, item))] = at
+	}
 	for _, at := range partners {
 		isShown[at] = true
 	}
-	for _, origin := range origins {
-		if origin >= 0 {
+	for i, origin := range origins {
+		at, isRight := rightAt[expr.ToJSON(Strip(t, saved[i]))]
+		if origin < 0 && isRight { // she has put back by hand what the wrong lens hid
+			isShown[at] = true
+		} else if origin >= 0 && origin != i && isRight && !reflect.DeepEqual(right[at], right[partners[origin]]) {
+			return nil, false // she may have moved a wrong value here, or typed a right one
+		} else if origin >= 0 {
 			isSaved[partners[origin]] = true
 		}
 	}
@@ -112,20 +136,25 @@ func TransplantPaired(t schema.Type, shown, right, saved []any, origins []int) (
 	return result, true
 }
 
-// counterparts returns the index that each item of one translation has in another, or Unpaired. Items go by their labels if each has
-// its match, as when a lens sorts or filters wrongly, and otherwise by their places if there are equally many.
+// counterparts returns the index that each item of one translation has in another, or Unpaired. Items go by their labels, as when a lens
+// sorts or filters wrongly, unless the other has more with that label. If that leaves any, they go by their places, provided that there are
+// equally many and that no texts speak against it.
 func counterparts(shown, right []any) []int {
-	free := map[string][]int{}
+	free, count := map[string][]int{}, map[string]int{}
 	for at, item := range right {
 		free[labelOf(item)] = append(free[labelOf(item)], at)
 	}
+	for _, item := range shown {
+		count[labelOf(item)]++
+	}
 	partners := slices.Repeat([]int{Unpaired}, len(shown))
 	for i, item := range shown {
-		if places := free[labelOf(item)]; len(places) > 0 && (len(shown) == len(right) || labelOf(item) != noLabel) {
-			partners[i], free[labelOf(item)] = places[0], places[1:]
+		if label := labelOf(item); len(free[label]) == count[label] {
+			partners[i], free[label] = free[label][0], free[label][1:]
+			count[label]--
 		}
 	}
-	if len(shown) == len(right) && slices.Contains(partners, Unpaired) {
+	if slices.Contains(partners, Unpaired) && slices.EqualFunc(shown, right, mayBeOne) {
 		for i := range partners {
 			partners[i] = i
 		}
@@ -133,15 +162,34 @@ func counterparts(shown, right []any) []int {
 	return partners
 }
 
-// noLabel is the label of an object that has no text.
-const noLabel = "{}"
+// textsOf returns a text, or the texts in an object's fields, in lower case and without the spaces around them.
+func textsOf(item any) (texts []string) {
+	parts := []any{item}
+	for _, name := range sortedKeys(Open(item)) {
+		if name != IDKey {
+			parts = append(parts, Field(item, name))
+		}
+	}
+	for _, part := range parts {
+		if isText(part) {
+			texts = append(texts, strings.ToLower(strings.TrimSpace(part.(string))))
+		}
+	}
+	return texts
+}
 
-// labelOf returns a plain value, or the texts of an object, as JSON.
+// labelOf returns the texts of an item, or else all of it.
 func labelOf(item any) string {
-	if object, isObject := item.(Item); isObject {
-		texts := maps.Clone(object)
-		maps.DeleteFunc(texts, func(name string, v any) bool { return name == IDKey || !isText(v) })
-		item = texts
+	if texts := textsOf(item); texts != nil {
+		return strings.Join(texts, "\x00")
+	} else if object := Open(item); object != nil {
+		item = With(object, IDKey, nil)
 	}
 	return expr.ToJSON(item)
+}
+
+// mayBeOne reports whether two items have a text in common, or have none at all.
+func mayBeOne(a, b any) bool {
+	these, those := textsOf(a), textsOf(b)
+	return these == nil && those == nil || slices.ContainsFunc(these, func(text string) bool { return slices.Contains(those, text) })
 }

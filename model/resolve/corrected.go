@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -80,9 +81,10 @@ func (s *step) rightBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound 
 		}
 	}
 	for _, past := range slices.Backward(s.pastOf(f, s.claims.cells)) {
-		if e := past.entry; e != nil && e.op != nil { // a device shows a write as it was made, for as long as that is pending
-			if earlier := e.op.Find(w.Slot); earlier != nil && earlier.Value == base {
-				return f.asNoted(earlier, new(decodeNote(e.note))).Value, true
+		// Devices have shown a corrected write as it was made: its own while it was pending, and all of them until the repair.
+		for made, corrected := range f.correctionsIn(past.entry) {
+			if made.Set == (lens.Set{Slot: w.Slot, Value: base}) || wasShownBy(append(slices.Clip(past.before), lens.Cell{Set: made.Set})) {
+				return rightIn(append(slices.Clip(past.before), lens.Cell{Set: corrected.Set})), true
 			}
 		}
 		if right := rightIn(past.after); right == base || wasShownBy(past.after) {
@@ -90,6 +92,24 @@ func (s *step) rightBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound 
 		}
 	}
 	return "", false
+}
+
+// correctionsIn ranges over the writes of the field that a step has corrected, each with its correction. The entry may be nil.
+func (f *compiledField) correctionsIn(e *entry) iter.Seq2[*lens.Write, *lens.Write] {
+	return func(yield func(made, corrected *lens.Write) bool) {
+		if e == nil || e.op == nil {
+			return
+		}
+		n := decodeNote(e.note)
+		for i := range e.op.Writes {
+			made := &e.op.Writes[i]
+			if !f.has(made.Slot) {
+				continue
+			} else if corrected := f.asNoted(made, &n); corrected != made && !yield(made, corrected) {
+				return
+			}
+		}
+	}
 }
 
 // isFamiliar reports whether the field has, or has had, all that a base has. Most writes end there, and read no history.
@@ -148,35 +168,42 @@ func transplantWords(shown, right, saved string) (_ string, ok bool) {
 	return text.String(), true
 }
 
-// reportUnplaced reports a write that removes, replaces or reorders something which the field lacks, if a wrong lens or a formula may
-// have shown that. A rejected edit may have put it there instead, unless a former lens shows it. The op's conflict is with itself, and
-// offers what it wrote. A change to an item that is missing is a stray.
+// reportUnplaced reports a write that a wrong lens or a formula may have misled, and that has not been corrected. It has removed, replaced
+// or reordered something which the field lacked, or has stored something that only its base had. A rejected edit may have put that there
+// instead, unless a former lens shows it. The op's conflict is with itself, and offers what it wrote, or else what it replaced.
 func (s *step) reportUnplaced(f *compiledField, w *lens.Write, before []lens.Cell, isBaseLost bool) {
 	starts := slices.DeleteFunc(slices.Clone(s.note.starts), func(start lens.Set) bool { return !f.has(start.Slot) || f.count(before) > 0 })
-	if !isBaseLost && len(starts) == 0 || s.record == nil || w.Base == "" || !f.hasPieces(w.Slot) || f.items != nil && f.items.Has(s.t.Slot(w.Slot)) {
+	if !isBaseLost && len(starts) == 0 || s.record == nil || w.Base == "" || !f.hasPieces(w.Slot) {
 		return
 	}
 	for _, start := range starts {
 		before = append([]lens.Cell{{Set: start}}, before...)
 	}
 	own := f.index(w.Slot)
-	base, next := w.Base.Apply(w.Value).Decode(), encode(f.fold(s.claims.cells)[own].Value)
-	missing := f.affected(own, base, w.Value.Decode()).Without(f.piecesOf(own, f.fold(before)[own].Value))
-	if len(missing) == 0 || next == w.Value {
+	base, now, next := w.Base.Apply(w.Value).Decode(), f.fold(before)[own].Value, f.fold(s.claims.cells)[own].Value
+	offered, absent := w.Value, f.piecesOf(own, base).Without(f.piecesOf(own, now))
+	missing := f.affected(own, base, w.Value.Decode()).Among(absent)
+	if encode(next) == w.Value {
+		offered, missing = encode(now), absent.Among(f.piecesOf(own, next).Without(f.piecesOf(own, now)))
+	}
+	if len(missing) == 0 {
 		return
 	}
 	wasShown := slices.ContainsFunc(s.formerViews(w.Slot, before), func(view value.Raw) bool { return len(missing.Among(f.piecesOf(own, view.Decode()))) > 0 })
 	if wasShown || !s.by.Repeats && !s.by.CrossesRestore() && s.rejectionOf(w.Slot) == field.NotRejected {
-		s.doubt(w.Slot, w.Value, next)
+		s.doubt(w.Slot, offered, encode(next))
 	}
 }
 
 // affected returns the pieces of a base that a write removes or replaces, or all of them if it reorders any.
+// Any other change to an item that is missing is a stray, which has its own conflict.
 func (f *compiledField) affected(slot int, base, v any) items.Leaves {
 	was, _ := base.([]any)
 	is, _ := v.([]any)
 	if kept := slices.DeleteFunc(threeway.Pair(is, was), func(at int) bool { return at < 0 }); !slices.IsSorted(kept) {
 		return f.piecesOf(slot, base)
+	} else if f.families[slot] != nil {
+		return nil
 	}
 	return f.piecesOf(slot, base).Without(f.piecesOf(slot, v))
 }

@@ -164,3 +164,17 @@ func TestAProgramThatSavesAWrongViewAgainWithNoBaseIsTold(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveOfItemsThatCannotBeFoundIsAConflict(t *testing.T) {
+	const steps = `{convert: c.cm, to: {rows: {type: array, of: {label: string}, merge: set}}, up: 'cm.map(x, {"label": string(x / BY)})', down: 'rows.map(r, double(r.label) * BY)'}`
+	start := func() *misreading {
+		m := newMisreading(`{create: c, fields: {cm: {type: array, of: number}}}`, steps, values{"cm": []any{200, 300}})
+		must.Get(m.ana.Edit(2, update("c", "r", values{"rows": []any{values{"label": "30"}, values{"label": "20"}}}), false))
+		return m
+	}
+	eachOrder(t, start, 1, func(t *testing.T, m *misreading) {
+		if doc, _ := m.Public.Get(1, "c", "r"); len(m.conflicts()) == 0 {
+			t.Errorf("the depths are %v, with no conflict", doc["cm"])
+		}
+	})
+}

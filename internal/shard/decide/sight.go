@@ -24,7 +24,7 @@ func (w *work) narrowSight(e *edit) {
 			except(op, lens.Exception{})
 		}
 		for j := range op.Writes {
-			if write := &op.Writes[j]; w.mayHaveBeenHidden(write) || hadYetToArrive && w.hasStaleBase(op, write) {
+			if write := &op.Writes[j]; (hadYetToArrive || w.mayHaveBeenHidden(write)) && w.hasStaleBase(op, write) {
 				except(op, lens.Exception{Slot: write.Slot, NoCursor: true})
 			}
 		}
@@ -44,7 +44,8 @@ func except(op *lens.Op, x lens.Exception) {
 func (w *work) hasStaleBase(op *lens.Op, write *lens.Write) bool {
 	t := w.tx.Translator()
 	slot := t.Slot(write.Slot)
-	return slot != nil && write.Base != "" && write.Base.Apply(write.Value) != lens.Encoded(t.FoldField(slot, w.marks.Cells(op.Key).Cells)[slot.Index].Value)
+	return slot != nil && write.Base != "" && w.marks.Exists(op.Key) &&
+		write.Base.Apply(write.Value) != lens.Encoded(t.FoldField(slot, w.marks.Cells(op.Key).Cells)[slot.Index].Value)
 }
 
 // mayHaveBeenHidden reports whether the base of a write is what a field shows while it is hidden. The token that sends the write may not

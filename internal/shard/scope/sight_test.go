@@ -42,6 +42,7 @@ func TestACursorDoesNotCoverARecordThatWasOutsideItsPart(t *testing.T) {
 		r := newRig(t, machine.Config{})
 		r.dispatch(`create jobs j {"assignee": "` + assignee + `", "notes": "Leak"}`)
 		ana := r.device("ana", nil)
+		ana.hasHadAll()
 		var create lens.OpKey
 		ana.apply(func(*lens.Op) {}, `create jobs j {"title": "Pump"}`)
 		r.View(depot, func(v *space.View) {
@@ -80,5 +81,17 @@ func TestACursorDoesNotCoverAFieldThatWasHiddenWhenItsEditWasMade(t *testing.T) 
 		if got := r.losers("jobs", "j"); !slices.Equal(got, want) {
 			t.Errorf("over the price %s, the losers are %v", price, got)
 		}
+	}
+}
+
+func TestToHideAFieldEndsNoConflictAmongThoseWhoSeeIt(t *testing.T) {
+	r := newRig(t, machine.Config{})
+	r.dispatch(`create jobs j {"assignee": "ana"}`)
+	read := r.head()
+	r.dispatch(`update jobs j {"price": 917}`)
+	r.dispatch(`update jobs j {"price": null}`)
+	r.device("ana", map[string]any{"role": "supervisor"}).apply(func(op *lens.Op) { overNothing(op); op.Seen.Cursor.Position = read }, `update jobs j {"price": 5}`)
+	if got := r.losers("jobs", "j"); !slices.Equal(got, []string{"dispatcher"}) {
+		t.Errorf("the losers are %v", got)
 	}
 }
