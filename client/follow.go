@@ -43,7 +43,7 @@ func (c *Client) Leave(name string) error {
 		}
 		left := &wire.Cursor{Space: name, Position: s.replica.Cursor, Time: s.replica.Time}
 		s.dropCopy()
-		s.trimHistory(0)
+		s.keepOnlyStub()
 		if s.followed = false; left.Position > 0 && c.hasEditsTo(name) {
 			s.left = left
 		}
@@ -51,6 +51,19 @@ func (c *Client) Leave(name string) error {
 		s.showCopy()
 		return nil
 	})
+}
+
+// keepOnlyStub is for a space that the device does not follow, and of whose erasures it would not hear. The stub of its last applied edit
+// has no values, and lets the app be told if a restore loses that.
+func (s *Space) keepOnlyStub() {
+	for len(s.history) > 1 || len(s.history) == 1 && s.history[0].notes.Reapplied {
+		s.forgetOldest()
+	}
+	for _, e := range s.history {
+		e.edit.Notes = nil // values could be guessed from their digests
+		s.client.saveEdit(e)
+	}
+	s.trimHistory(1)
 }
 
 // Spaces returns the spaces that are followed: first those of this launch, and then those that earlier ones have not left.

@@ -331,7 +331,7 @@ func (c *Client) absorb(e *Edit) {
 	if s.followed {
 		s.trimHistory(historyBytes)
 	} else {
-		s.trimHistory(0)
+		s.keepOnlyStub()
 	}
 }
 

@@ -169,6 +169,21 @@ for (const [client, User] of Object.entries({ "the SDK": SdkUser, "the Go client
       },
     );
 
+story("the SDK says that a restore has lost its edit to a space that it has left", async () => {
+  const w = await World.start([JOBS]);
+  w.backup();
+  const ana = await w.device(1);
+  await ana.s.jobs.create({ id: "j" });
+  await visit(ana);
+  await ana.db.leave(SPACE);
+  await w.restore();
+  await visit(ana);
+  assert.deepEqual(
+    ana.db.rejected.map(({ code }) => code),
+    ["lost"],
+  );
+});
+
 story("racing additions to an array keep their order", async () => {
   const w = await World.start([
     "{create: jobs, fields: {checks: {type: array, of: {text: string}}}}",

@@ -15,12 +15,13 @@ func (d *decision) settle(s *step) *lens.Error {
 	settle := d.op.Settle
 	c := s.conflict(settle.Conflict)
 	if c == nil {
-		return d.settleAgain()
-	}
-	if !s.isAsShown(c) {
+		if c = s.standIn(); c == nil {
+			return d.settleAgain()
+		}
+	} else if !s.isAsShown(c) {
 		return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " has changed since it was shown, so look at it again and keep a side"}
 	}
-	s.close(settle.Conflict)
+	s.close(c.ID())
 	if settle.Lost && c.Kind != lens.Stray { // the change of a stray is only now made
 		lost, won := s.loggedActor(&c.Lost.Stamp), s.loggedActor(&c.Won.Stamp)
 		d.by.First = field.Later(lost.First, won.First)
@@ -43,6 +44,22 @@ func (d *decision) settle(s *step) *lens.Error {
 		return err
 	}
 	s.run()
+	return nil
+}
+
+// standIn returns the open conflict that a returning keep of hidden work means, if its own has not arisen again. A delete that returns
+// after a writer's ops meets only the last that wrote each field. To keep any of that work undeletes the record, and ends all such conflicts.
+func (s *step) standIn() *lens.Conflict {
+	kept := s.op.Settle.Conflict
+	if !WasApplied(s.op) || !s.op.Settle.Lost || kept.Kind != lens.Hidden || kept.Item != "" || s.hasHad(kept) {
+		return nil
+	}
+	for i := range s.record.Conflicts {
+		c := &s.record.Conflicts[i]
+		if c.Kind == lens.Hidden && c.Item == "" && !c.Unapplied && c.Won.Op == kept.Won {
+			return c
+		}
+	}
 	return nil
 }
 

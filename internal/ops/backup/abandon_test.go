@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -270,4 +271,31 @@ func TestARestoreIntoAnAbandonedClusterRepairsItsMoves(t *testing.T) {
 	s.restoreTorn(before, old.backUpTo())
 	s.write(spaces[0], "ana", edit(1, "update", "x", fields{"notes": "late"}))
 	s.hasJobOnlyIn(spaces[1], spaces, "Pump")
+}
+
+func TestLateEditsWhoseAnswerWasLostAreAppliedAgainAfterARecovery(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Config{Nodes: 3, Shards: 2, Replicas: 1, Migrations: migrations, Args: []string{"--files", ""}})
+	away := oneOnEachShard(2, "crew")[1-routing.Of(crew, 2)]
+	s.write(crew, "office", edit(1, "create", "a", fields{"title": "Dover"}))
+	storage := client.NewMemory()
+	ana := s.tablet(storage)
+	s.sync(ana)
+	for _, title := range []string{"York", "Hull"} {
+		must.Get(ana.Space(crew).Update("inspections", "a", fields{"title": title}))
+	}
+	unanswered := storage.Clone()
+	must.Get(s.Move(s.ctx, crew, "inspections", "a", 1, away))
+	holder := s.holderOf(routing.Of(away, 2))
+	saved := s.copyDisk(holder)
+	s.sync(ana)
+	s.putBack(map[*local.Node]string{holder: saved})
+	must.Do(t, s.cluster.WaitReady(s.ctx))
+	s.abandon(true, "")
+
+	ana = s.tablet(unanswered)
+	s.sync(ana)
+	if jobs := must.Get(s.AllRecords(s.ctx, away, "inspections", 1)); jobs[0]["title"] != "Hull" || len(ana.Rejected()) > 0 {
+		t.Errorf("the job is %v, and Ana lists %d edits", jobs, len(ana.Rejected()))
+	}
 }

@@ -2,14 +2,19 @@ package backup_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // replace restores a backup into a new cluster, and launches some devices against that.
@@ -179,4 +184,54 @@ func TestARefusedRetryIsMarkedIfARestoreLetsItsFirstEditBeReleased(t *testing.T)
 	if listed := tablets[0].Rejected(); len(listed) != 1 || !listed[0].Reapplied() {
 		t.Errorf("%d edits are listed, and should be one that is marked", len(listed))
 	}
+}
+
+func TestADeviceThatHasLeftASpaceSaysThatARestoreHasLostItsEdit(t *testing.T) {
+	old, storages, ana, _ := withRecord(t)
+	earlier := old.backUp()
+	old.retitle(ana, "York")
+	must.Do(t, ana.Leave(crew))
+	for b, want := range map[*backup.Backup]string{earlier: "[lost]", old.backUp(): "[]"} {
+		fresh, tablets := old.replace(b, clones(storages, 0)...)
+		fresh.sync(tablets[0])
+		var codes []lens.Code
+		for _, e := range tablets[0].Rejected() {
+			codes = append(codes, e.Rejection().Code)
+		}
+		if fmt.Sprint(codes) != want {
+			t.Errorf("it lists %v, not %s", codes, want)
+		}
+	}
+}
+
+func TestAKeptJobIsKeptAgainIfItsDeleteReturnsLast(t *testing.T) {
+	t.Parallel()
+	old := start(t, local.Config{Shards: 1})
+	must.Get(old.Publish(old.ctx, model.File{Name: "001.yaml", Source: "version: 1\nsteps: [{create: inspections, fields: {title: string, minutes: {type: int, merge: sum}}}]\n"}))
+	old.write(crew, "erp", edit(1, "create", "a", fields{"title": "Dover", "minutes": 0}))
+	bundle := must.Get(schema.Replay(must.Get(old.Catalog(old.ctx)).Entries)).Bundle(1)
+	open := func(s *site, storage client.Storage) *client.Client {
+		c := must.Get(client.Open(client.Config{Network: session.Network{URLs: s.URLs}, Bundle: bundle, Storage: storage, Spaces: []string{crew}, Offline: true}))
+		t.Cleanup(func() { c.Close() })
+		s.sync(c)
+		return c
+	}
+	storages := []client.Storage{client.NewMemory(), client.NewMemory()}
+	ana, office, b := open(old, storages[0]), open(old, storages[1]), old.backUp()
+	must.Get(ana.Space(crew).Increment("inspections", "a", "minutes", 5))
+	old.sync(ana)
+	must.Get(ana.Space(crew).Increment("inspections", "a", "minutes", 5))
+	must.Get(office.Space(crew).Delete("inspections", "a"))
+	old.sync(office)
+	old.sync(ana)
+	must.Get(ana.Keep(ana.Conflicts()[0], client.Lost)) // the first of two
+	old.sync(ana)
+
+	fresh, _ := old.replace(b)
+	copies := clones(storages, 0, 1)
+	ana, _ = open(fresh, copies[0]), open(fresh, copies[1])
+	fresh.eventually("the job is back, and Ana lists nothing", func() bool {
+		fresh.sync(ana)
+		return len(titles(ana)) == 1 && len(ana.Rejected())+len(ana.Conflicts()) == 0
+	})
 }

@@ -1,16 +1,18 @@
 package revert_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 // beforePlans is a transport that has the plans of whole spaces made one at a time, and calls a function before each.
@@ -66,35 +68,47 @@ func TestDamageThatFollowedARecordOutOfTheSpacesIsListed(t *testing.T) {
 	}
 }
 
-// returningInReverse has Ana and then the script make an edit each, which a restore loses. They send them again in the other order.
-func returningInReverse(t *testing.T, before, anas, bots string) *site {
+// returningInReverse has Ana's tablet and then a faulty one make an edit each, which a restore loses. They return in the other order.
+func returningInReverse(t *testing.T, before string, anas, bots func(*client.Space) (*client.Edit, error)) *site {
 	s, dir, quiet := start(t), t.TempDir(), func(backup.Progress) {}
 	s.do(before)
 	must.Get(backup.Take(t.Context(), s.as("admin"), dir, quiet))
 	restored, saved := start(t, withoutMigrations), must.Get(backup.Open(dir))
 	saved.KeepTokens = true
 	must.Do(t, saved.Restore(t.Context(), restored.as("admin"), quiet))
-	var resends []func()
-	for _, line := range []string{anas, bots} {
-		subject, version, op := parse(line)
-		request := model.Edits{Version: version, Writer: subject + "-lost", Places: true, Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}
-		request.Edits[0].Former = []model.Cursor{*must.Get(s.as(subject).Submit(t.Context(), s.space, request))[0].At}
-		resends = append(resends, func() { must.Get(restored.as(subject).Submit(t.Context(), s.space, request)) })
+	storages := map[string]*client.Memory{"ana": client.NewMemory(), "bot": client.NewMemory()}
+	visit := func(s *site, subject string, act func(*client.Space) (*client.Edit, error)) {
+		token := s.as(subject).Token
+		c := must.Get(client.Open(client.Config{
+			Network: session.Network{URLs: s.urls, Token: func(context.Context) (string, error) { return token, nil }},
+			Bundle:  must.Get(migration.Catalog(migrations)).Bundle(1), Storage: storages[subject], Spaces: []string{s.space},
+		}))
+		defer c.Close()
+		if must.Do(t, c.Sync(t.Context())); act != nil {
+			must.Get(act(c.Space(s.space)))
+			must.Do(t, c.Sync(t.Context()))
+		}
 	}
-	resends[1]()
-	resends[0]()
+	visit(s, "ana", anas)
+	visit(s, "bot", bots)
+	visit(restored, "bot", nil)
+	visit(restored, "ana", nil)
 	return restored
 }
 
 func TestADeleteThatHasReturnedBeforeAnEarlierUndeleteIsReverted(t *testing.T) {
-	s := returningInReverse(t, `cy v1 create jobs/j {"parts": 29}
-		cy v1 delete jobs/j`, "ana v1 restore jobs/j", "bot v1 delete jobs/j")
-	s.do(`revert bot
+	undelete := func(s *client.Space) (*client.Edit, error) { return s.Restore("jobs", "j") }
+	remove := func(s *client.Space) (*client.Edit, error) { return s.Delete("jobs", "j") }
+	returningInReverse(t, `cy v1 create jobs/j {"parts": 29}
+		cy v1 delete jobs/j`, undelete, remove).do(`ana v1 sees jobs/j
+		revert bot
 		ana v1 sees jobs/j {"parts": 29}`)
 }
 
 func TestAnIncrementThatHasReturnedOutOfTurnIsReverted(t *testing.T) {
-	s := returningInReverse(t, `cy v1 create jobs/j {"parts": 10}`, `ana v1 update jobs/j {"parts": 15} {"parts": 10}`, `bot v1 update jobs/j {"parts": 115} {"parts": 15}`)
-	s.do(`revert bot
+	add := func(figure float64) func(*client.Space) (*client.Edit, error) {
+		return func(s *client.Space) (*client.Edit, error) { return s.Increment("jobs", "j", "parts", figure) }
+	}
+	returningInReverse(t, `cy v1 create jobs/j {"parts": 10}`, add(5), add(100)).do(`revert bot
 		ana v1 sees jobs/j {"parts": 15}`)
 }

@@ -195,8 +195,8 @@ func (rs *receipts) between(from, to uint64) (found []wire.Verdict) {
 	verdicts, gaps := rs.rows(isVerdict, from, to), rs.rows(isGap, from, to)
 	spans := rs.spans(from, to)
 	for seq := from; seq < to; seq++ {
-		if v := seek(&verdicts, seq); v != nil && v.Space != "" && v.Code == "" && v.At.Epoch != rs.view.Epoch() {
-			continue // the space that applied it may have been put back to before that, so only its own receipt counts
+		if v := seek(&verdicts, seq); v != nil && rs.isInDoubt(v) {
+			continue
 		} else if v != nil {
 			found = wire.AddVerdict(found, v.Of(seq))
 		} else if v := seek(&spans, seq); v != nil {
@@ -206,6 +206,22 @@ func (rs *receipts) between(from, to uint64) (found []wire.Verdict) {
 		}
 	}
 	return found
+}
+
+// isInDoubt reports whether another space gave a verdict, and may since have been put back to before that. Only its own receipt then counts.
+func (rs *receipts) isInDoubt(v *wire.Verdict) bool {
+	return v.Space != "" && v.Code == "" && v.At.Epoch != rs.view.Epoch()
+}
+
+// passed is next for a device's edit with a number, but leaves out the last verdicts if they are in doubt. Those overtake nothing here.
+// If one stands after all, its seat has its receipt.
+func (rs *receipts) passed(seq uint64) uint64 {
+	if seq >= rs.next || !rs.hasRows || len(rs.view.Epochs()) < 2 {
+		return rs.next
+	} else if len(rs.between(seq, rs.next)) > 0 {
+		return rs.next
+	}
+	return seq
 }
 
 // seek drops the verdicts that end before a number, and returns the one that covers it, or nil.

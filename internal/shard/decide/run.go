@@ -214,7 +214,7 @@ func (w *work) decideNext(count int) {
 // findVerdict gives an edit the verdict that it has had before, or else decides it.
 func (w *work) findVerdict(e *edit) Stop {
 	run := w.run
-	e.isOvertaken = run.IsOvertaken(e.seq, w.receipts.next)
+	e.isOvertaken = run.IsOvertaken(e.seq, w.passed(e.seq))
 	switch {
 	case seek(&w.known, e.seq) != nil:
 		e.verdict, e.isRepeat = w.known[0].Of(e.seq), true
@@ -233,6 +233,14 @@ func (w *work) findVerdict(e *edit) Stop {
 		return w.decideEdit(e)
 	}
 	return NotStopped
+}
+
+// passed returns the number up to which the run's writer has gone on, as an edit of it must reckon.
+func (w *work) passed(seq uint64) uint64 {
+	if len(w.run.Drafts) > 0 {
+		return w.receipts.next
+	}
+	return w.receipts.passed(seq)
 }
 
 // endRun logs the edits of the run that have been decided, and keeps their receipts.
@@ -261,7 +269,15 @@ func (w *work) endRun() wire.Outcome {
 	if run.isLate() && w.isGuest() {
 		w.carryHome()
 	}
-	return wire.Outcome{Next: rs.next, Verdicts: w.decided}
+	outcome := wire.Outcome{Next: rs.next, Verdicts: w.decided}
+	if w.reply.Stop == Elsewhere { // the carrier tells by this whether the next edit is overtaken
+		seq := run.Seq
+		for _, v := range w.decided {
+			seq += v.Count
+		}
+		outcome.Next = w.passed(seq)
+	}
+	return outcome
 }
 
 // A stretch is the consecutive edits of a run that have been decided, and have yet to be appended to the log as one change.

@@ -146,5 +146,5 @@ func (s *surveyor) surveyEdit(e *edit) {
 		files.Lend(s.tx, e.body)
 	}
 	s.sendElsewhere(e)
-	s.found.Late = append(s.found.Late, LateEdit{s.run.Writer, e.seq, s.receipts.next, s.reply.Search})
+	s.found.Late = append(s.found.Late, LateEdit{s.run.Writer, e.seq, s.passed(e.seq), s.reply.Search})
 }

@@ -2,7 +2,7 @@
 
 import { START, type Cursor, type Key, type Op } from "../lens/index.js";
 import { dropConflicts } from "./conflicts.js";
-import { addToHistory } from "./history.js";
+import { addToHistory, appliedEdits } from "./history.js";
 import { chunks, cursorOf, DAMAGED, FORMER, history, noteErasure } from "./layout.js";
 import { QUEUE, READERS, SPACES, UNKNOWN_EPOCH, type WrittenEdit } from "./layout.js";
 import { forgetArrivals } from "./places.js";
@@ -27,6 +27,13 @@ export function forget(tx: Transaction, space: string): void {
   const isKept = (key: Key) => [...tx.all(SPACES)].some(([other]) => tx.records.peek(other, key));
   forgetArrivals(tx, space, isKept);
   addToHistory(tx, dropApplied(tx));
+}
+
+/** Forgets a space for the app. A stub of its last applied edit stays, so that the app is told if a restore loses that. */
+export function leave(tx: Transaction, space: string): void {
+  const last = appliedEdits(tx, space).slice(-1);
+  forget(tx, space);
+  if (appliedEdits(tx, space).length === 0) addToHistory(tx, last);
 }
 
 /** Has a space downloaded again. Its sound records stay on show until then. */
