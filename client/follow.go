@@ -60,7 +60,8 @@ func (s *Space) keepOnlyStub() {
 		s.forgetOldest()
 	}
 	for _, e := range s.history {
-		e.edit.Notes = nil // values could be guessed from their digests
+		s.client.noteForgotten(e)
+		e.edit.Notes, e.edit.LacksNotes = nil, false // values could be guessed from their digests
 		s.client.saveEdit(e)
 	}
 	s.trimHistory(1)

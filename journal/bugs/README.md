@@ -1746,3 +1746,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Saves to a wide record slowed down](saves-to-a-wide-record-slow-down.md)
 - [The correction of a misled write guesses wrongly, in silence](a-corrected-write-guesses-wrongly.md)
 - [To hide a field ends conflicts among those who see it](hiding-a-field-ends-its-conflicts.md)
+- [A refused offline edit was applied after a restore, once a later value hid its own](held-refusal-passes-when-it-gives-way.md)
+- [After an unsafe recovery, late edits were rejected as `overtaken` by nothing](late-edits-are-overtaken-by-their-own-receipts.md)
+- [After a restore, a job that had been kept was deleted again](restore-deletes-a-job-that-was-kept.md)
+- [A restore lost the edits of a device that had left their space, and nobody was told](restore-loses-the-edits-of-a-space-that-was-left.md)

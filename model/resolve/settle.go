@@ -18,10 +18,11 @@ func (d *decision) settle(s *step) *lens.Error {
 		if c = s.standIn(); c == nil {
 			return d.settleAgain()
 		}
-	} else if !s.isAsShown(c) {
+	} else if s.isAsShown(c) {
+		s.close(settle.Conflict)
+	} else {
 		return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " has changed since it was shown, so look at it again and keep a side"}
 	}
-	s.close(c.ID())
 	if settle.Lost && c.Kind != lens.Stray { // the change of a stray is only now made
 		lost, won := s.loggedActor(&c.Lost.Stamp), s.loggedActor(&c.Won.Stamp)
 		d.by.First = field.Later(lost.First, won.First)
@@ -49,6 +50,7 @@ func (d *decision) settle(s *step) *lens.Error {
 
 // standIn returns the open conflict that a returning keep of hidden work means, if its own has not arisen again. A delete that returns
 // after a writer's ops meets only the last that wrote each field. To keep any of that work undeletes the record, and ends all such conflicts.
+// The one that stands in stays open if the keep gives way.
 func (s *step) standIn() *lens.Conflict {
 	kept := s.op.Settle.Conflict
 	if !WasApplied(s.op) || !s.op.Settle.Lost || kept.Kind != lens.Hidden || kept.Item != "" || s.hasHad(kept) {
@@ -56,7 +58,8 @@ func (s *step) standIn() *lens.Conflict {
 	}
 	for i := range s.record.Conflicts {
 		c := &s.record.Conflicts[i]
-		if c.Kind == lens.Hidden && c.Item == "" && !c.Unapplied && c.Won.Op == kept.Won {
+		isLaterWork := c.Lost.Op.Writer == kept.Lost.Writer && c.Lost.Op.Seq > kept.Lost.Seq && c.Lost.Author == s.by.Author
+		if isLaterWork && c.Kind == lens.Hidden && c.Item == "" && !c.Unapplied && c.Won.Op == kept.Won && s.loggedActor(&c.Lost.Stamp).First.Before(s.by.Kept) {
 			return c
 		}
 	}

@@ -170,21 +170,6 @@ func (b *Book) HasFormerHolders() bool { return len(b.holderSlots) > 0 }
 // NamesHolders reports whether a write to a slot may change who holds a record, or cut its former holders off.
 func (b *Book) NamesHolders(slot schema.Slot) bool { return slices.Contains(b.holderSlots, slot) }
 
-// WithHoldersWritten returns an edit's effects as they would be if its writes to such slots had given way to none, or nil if none has.
-// A returning write gives a tenure even if it has given way, so the rules must allow it as it was written.
-func (b *Book) WithHoldersWritten(effects []lens.Effect) (written []lens.Effect) {
-	for i, e := range effects {
-		if !slices.ContainsFunc(e.Omitted, b.NamesHolders) {
-			continue
-		} else if written == nil {
-			written = slices.Clone(effects)
-		}
-		written[i].Omitted = slices.DeleteFunc(slices.Clone(e.Omitted), b.NamesHolders)
-		written[i].Cells = slices.DeleteFunc(slices.Clone(e.Cells), func(c lens.Cell) bool { return b.NamesHolders(c.Slot) })
-	}
-	return written
-}
-
 // namesSomebody is false of an empty field. A test may let anybody edit a record that nobody holds, and that ends when it is assigned.
 func namesSomebody(v any) bool {
 	list, isList := v.([]any)

@@ -220,6 +220,28 @@ func TestOfflineWorkAwaitsItsAssignment(t *testing.T) {
 	fresh.awaitState(fmt.Sprintln(f.job()))
 }
 
+func TestRefusedOfflineWorkDoesNotPassBecauseALaterValueHidesIt(t *testing.T) {
+	t.Parallel()
+	f := newFirm(t, nil, "office1", "office2", "office3")
+	const rules = `{version: 1, rules: [
+  {name: permit, collection: inspections, on: update, fields: [status], allow: 'after.status != "closed" || after.fax == "permit"'},
+  {name: marker, collection: inspections, on: update, fields: [title], allow: 'after.address == "known"'}]}`
+	must.Get(f.PublishRules(f.ctx, model.File{Name: "rules.yaml", Source: rules}))
+	f.backup = f.backUp()
+	offline := map[string]fields{"office1": {"status": "closed", "notes": "refused"}, "office2": {"title": "Valve"}, "office3": {"status": "open", "address": "known"}}
+	for name, set := range offline {
+		must.Get(f.tabletOf(name).Space(north).Update("inspections", "job", set))
+	}
+	fresh := f.restored(t, "office1", "office2", "office3")
+	fresh.eventually("both held edits have been tried, in their order", func() bool {
+		_, values := fresh.job()
+		return strings.Contains(values, "Valve")
+	})
+	if _, values := fresh.job(); strings.Contains(values, "refused") {
+		t.Errorf("the job has %s", values)
+	}
+}
+
 func TestAMoveAwaitsTheCreateOfItsRecord(t *testing.T) {
 	t.Parallel()
 	f := newFirm(t, map[string]string{"cy": north}, "ana", "office1", "cy")
