@@ -8,6 +8,6 @@
 
 **Fix.** The answer names the fields that no row has said, and an op that changes nothing carries a cell into the ledger. See [what a row said](../what-a-row-said.md).
 
-**Test.** `TestACellThatEqualsTheDefaultIsAChangeOnlyIfItIsNew`, `TestAnEmptyCellIsUnchangedWhenItsDefaultChanges`, `TestACellThatAFormulaGaveStaysUnchangedWhenItsInputChanges`, `TestAFileCatchesUpWithASumThatALensHasMade` and `TestTheFirstUpsertAfterAnUpgradeOverwritesNoWork` in internal/ops/cli.
+**Test.** `TestACellThatEqualsTheDefaultIsAChangeOnlyIfItIsNew`, `TestAnEmptyCellIsUnchangedWhenItsDefaultChanges`, `TestACellThatAFormulaGaveStaysUnchangedWhenItsInputChanges`, `TestAFileCatchesUpWithASumThatALensHasMade`, `TestAnEmptyCellCatchesUpWithASumThatALensHasEmptied` and `TestTheFirstUpsertAfterAnUpgradeOverwritesNoWork` in internal/ops/cli.
 
 **Cost.** One edit for each record, once, when a file gains a column whose cells equal their defaults. In a base that still has a cell of release 0.4, such a cell counts as unchanged, as it did then.

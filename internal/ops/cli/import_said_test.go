@@ -75,6 +75,19 @@ func TestAFileCatchesUpWithASumThatALensHasMade(t *testing.T) {
 	})
 }
 
+func TestAnEmptyCellCatchesUpWithASumThatALensHasEmptied(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.boxes, type: int, merge: sum}")
+		d.publish(3, "{convert: parts, from: [boxes], to: {pieces: int}, up: {pieces: boxes * 12}, down: {boxes: pieces / 12}}")
+		d.upsert("id,title,boxes\nj,Open,6\n", 0, "--version=2")
+		d.work(3, "j", map[string]any{"pieces": nil})
+		d.upsert("id,title,boxes\nj,Working,\n", 0, "--version=2")
+		d.work(3, "j", map[string]any{"pieces": 12})
+		d.upsert("id,title,boxes\nj,Working,\n", 0, "--version=2")
+		d.shows("parts", "j", "boxes", 1)
+	})
+}
+
 // withShelves imports three depots, and returns a function that upserts rows of their shelves.
 func (d importDesk) withShelves() func(rows string, conflicts int) {
 	d.collection = "depots"
@@ -145,6 +158,7 @@ func TestADeletedItemThatChangesRowsMakesItsRowBadEachTime(t *testing.T) {
 func TestAnItemThatSomebodyHasMovedIsLeftWhereverItGoes(t *testing.T) {
 	for name, story := range map[string]struct{ step, leaves string }{
 		"with an id": {`{"id":"1","label":"cut"}`, "b"}, "with none": {`{"label":"cut"}`, "b"}, "left behind": {`{"label":"cut"}`, "a"},
+		"left behind with an id": {`{"id":"1","label":"cut"}`, "a"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d importDesk) {

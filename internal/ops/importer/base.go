@@ -108,13 +108,14 @@ func (r *run) readOwnBases(ctx context.Context, it *item, of *shape, ids []strin
 	return r.askBases(ctx, it.space, of, model.AskImported{IDs: ids, Own: true}, it.bases, it.unsaid)
 }
 
-// readReparented puts in a row's base the items that somebody has given to other parents, if the row may have one of those with no id.
+// readReparented puts in a row's base the items that somebody has given to other parents, if the row may have one that its space
+// cannot find by id: it has none, or the record has come from the space in which the item is.
 func (r *run) readReparented(ctx context.Context, space *spaceState, it *item) error {
 	lists := map[*shape]bool{}
 	for item := range it.row.below() {
-		lists[item.shape] = lists[item.shape] || item.id == ""
+		lists[item.shape] = lists[item.shape] || item.id == "" || it.hasFollowed
 	}
-	if maps.DeleteFunc(lists, func(_ *shape, hasNoID bool) bool { return !hasNoID }); len(lists) == 0 || it.row.agrees(it.record) {
+	if maps.DeleteFunc(lists, func(_ *shape, isSought bool) bool { return !isSought }); len(lists) == 0 || it.row.agrees(it.record) {
 		return nil
 	} else if space.reparented == nil {
 		space.reparented = map[listIn]map[recordID]base{}

@@ -98,8 +98,9 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 		isUnchanged = isUnchanged || isUnsaid || f.wasDefault(was) && !same(f.Type, was, have)
 	}
 	needsNoWrite := isUnchanged || isStored
-	isSaid := needsNoWrite && v != nil && given.canSay(path) && (!isUnchanged || m.it.lacks(given, path))
 	followsFormula := isStored && f.isComputed()
+	isNews := !isUnchanged && (v != nil || !followsFormula) || v != nil && m.it.lacks(given, path)
+	isSaid := needsNoWrite && isNews && given.canSay(path)
 	if isSaid && followsFormula && !isUnchanged {
 		m.pin(stored, path)
 	} else if isSaid && !followsFormula {
