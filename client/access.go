@@ -25,7 +25,7 @@ const retriesPerCommit = 1024
 func (c *Client) network() session.Network {
 	network := locked(c, &c.config.Network)
 	network.Token = func(ctx context.Context) (string, error) {
-		token, err := c.token(ctx)
+		token, err := c.token(ctx, locked(c, &c.config.User))
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.writable = writable(token)
@@ -44,12 +44,17 @@ func (c *Client) requeueForToken() error {
 	return err
 }
 
+// waitsForAccess reports whether only the device has an edit, and will send it again once its user may write to its space.
+func (e *Edit) waitsForAccess() bool {
+	v := e.edit.Verdict
+	return v != nil && v.Code == lens.Forbidden && strings.HasPrefix(v.Reason, noAccess) && !e.notes.Overtaken
+}
+
 // retryAllowed retries the edits that lacked access. Some are left to the app: one that its user may have entered again,
 // one that was made on top of such an edit, and one that would undo a later edit from the back of the queue.
 func (c *Client) retryAllowed() error {
 	isAllowed := func(e *Edit) bool {
-		v := e.edit.Verdict
-		return c.own(e) && v != nil && v.Code == lens.Forbidden && strings.HasPrefix(v.Reason, noAccess) && !e.notes.Overtaken &&
+		return c.own(e) && e.waitsForAccess() &&
 			slices.ContainsFunc(c.writable, func(pattern string) bool { ok, _ := path.Match(pattern, e.Space); return ok })
 	}
 	hasRetried := false

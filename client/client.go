@@ -52,7 +52,7 @@ type Config struct {
 	Storage Storage
 	// Spaces are followed, as are all that were followed before and not left. If they are too many, some have no feed, and Sync fails.
 	Spaces []string
-	// User says who is using a shared device. Other users' edits wait for them, unseen. All of one
+	// User says who is using a shared device. By default it is as [Client.SetUser] or [Client.SignOut] has left it. Other users' edits wait for them, unseen. All of one
 	// user's tokens must have the same subject. A user sees a space only once the server has sent it to them.
 	// Edits that were made with no user belong to the next one, unless the device has connected with none. They then go to a user with the same subject.
 	// So do spaces that were downloaded with no user. Until a user has connected, their name stands for their subject.
@@ -108,6 +108,8 @@ type Client struct {
 	status session.Status
 	// writable are the patterns of the spaces that the last token may write.
 	writable []string
+	// isPresumed says that the user is only the one who was last handed the device, so the app's token may be another's.
+	isPresumed bool
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
 	subjectIsSure bool
 	backlog       uint64 // the id of the last edit from before this connection

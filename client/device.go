@@ -28,6 +28,9 @@ func (d *device) Hello(hello *wire.Hello) {
 	// Under another subject the server would take an edit that it has decided for a new one.
 	subject, known := c.identity.Subjects[c.config.User]
 	hello.Subject, hello.Pinned = subject, known && (c.pushed || len(c.held) > 0 || slices.ContainsFunc(c.queue, c.isSendable))
+	if c.isPresumed && hello.Token != "" { // until she has connected, her name stands for her subject
+		hello.Subject, hello.Pinned = cmp.Or(subject, c.config.User), true
+	}
 	c.subjectIsSure, c.backlog = hello.Pinned, c.lastID
 }
 

@@ -113,8 +113,10 @@ func (c *Client) endReading(hash string) {
 type fileDownload struct {
 	ctx   context.Context
 	space *Space
-	file  schema.FileRef
-	http  *http.Client
+	// caller is the user who has opened the file.
+	caller caller
+	file   schema.FileRef
+	http   *http.Client
 
 	received int64
 	sum      hash.Hash
@@ -128,7 +130,7 @@ type fileDownload struct {
 }
 
 func (s *Space) startDownload(ctx context.Context, file schema.FileRef) *fileDownload {
-	return &fileDownload{ctx: ctx, space: s, file: file, http: s.client.httpClient(0), sum: sha256.New()}
+	return &fileDownload{ctx: ctx, space: s, caller: s.client.caller(), file: file, http: s.client.httpClient(0), sum: sha256.New()}
 }
 
 func (d *fileDownload) orError(err error) (io.ReadCloser, error) {
@@ -169,7 +171,7 @@ func (d *fileDownload) request(node string) (isFinal bool, _ error) {
 	d.endRequest()
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.abort = time.AfterFunc(downloadPatience, cancel)
-	request, err := d.space.client.newRequest(ctx, http.MethodGet, node+"/v1/spaces/"+url.PathEscape(d.space.name)+"/files/"+d.file.Hash, nil)
+	request, err := d.caller.newRequest(ctx, http.MethodGet, node+"/v1/spaces/"+url.PathEscape(d.space.name)+"/files/"+d.file.Hash, nil)
 	if err != nil {
 		return true, err
 	}

@@ -91,11 +91,12 @@ func (c *Client) AddFile(content io.Reader, mediaType string) (ref string, err e
 	if _, ok := schema.ParseFileRef(made.String()); !ok {
 		return "", fmt.Errorf("%q is not a media type that a reference can have", mediaType)
 	}
+	user := locked(c, &c.config.User) // the device may change hands while the content is read
 	err = c.storeFile(content, func(f *keptFile) error {
-		if made.Hash, made.Size = f.Hash, f.Size; c.config.User == nobody {
+		if made.Hash, made.Size = f.Hash, f.Size; user == nobody {
 			return ErrSignedOut
 		}
-		f.Adders, f.MediaType = withName(f.Adders, c.config.User), mediaType
+		f.Adders, f.MediaType = withName(f.Adders, user), mediaType
 		return nil
 	})
 	if err != nil {
@@ -258,7 +259,11 @@ func (c *Client) dropFilesOf(space string) {
 // eraseFile is for a file that a space has erased.
 func (c *Client) eraseFile(space, hash string) {
 	c.erasing = c.erasing || c.identity.Format == format // it may have had the file once
-	c.dropUploads(func(u *Upload) bool { return u.Space == space && u.file().Hash == hash })
+	for _, u := range c.uploads {
+		if u.Space == space && u.file().Hash == hash {
+			c.settleUpload(u, false)
+		}
+	}
 	if f := c.kept[hash]; f != nil {
 		c.release(f, space)
 	}

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // maxAnswerBytes bounds an answer of the HTTP API.
@@ -30,12 +33,20 @@ func (s *Space) pathOf(collection, id string) string {
 	return fmt.Sprintf("/v1/spaces/%s/records/%s/%s", url.PathEscape(s.name), url.PathEscape(collection), strings.ReplaceAll(url.PathEscape(id), ".", "%2E"))
 }
 
-func (c *Client) newRequest(ctx context.Context, method, target string, body []byte) (*http.Request, error) {
+// A caller makes requests to the HTTP API for one user, and none once another has the device.
+type caller struct {
+	*Client
+	user string
+}
+
+func (c *Client) caller() caller { return caller{c, locked(c, &c.config.User)} }
+
+func (c caller) newRequest(ctx context.Context, method, target string, body []byte) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	token, err := c.token(ctx)
+	token, err := c.token(ctx, c.user)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -43,7 +54,7 @@ func (c *Client) newRequest(ctx context.Context, method, target string, body []b
 }
 
 // request returns the body of a good answer, or else a node's refusal. Its error is a delay.
-func (c *Client) request(ctx context.Context, client *http.Client, method, target string, body []byte) ([]byte, *MoveError, error) {
+func (c caller) request(ctx context.Context, client *http.Client, method, target string, body []byte) ([]byte, *MoveError, error) {
 	request, err := c.newRequest(ctx, method, target, body)
 	if err != nil {
 		return nil, nil, err
@@ -51,6 +62,9 @@ func (c *Client) request(ctx context.Context, client *http.Client, method, targe
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, nil, err
+	}
+	if theirs, ours := response.Header.Get(wire.ClusterHeader), locked(c.Client, &c.identity.Cluster); theirs != "" && ours != 0 && theirs != fmt.Sprint(ours) {
+		return nil, nil, errors.Join(fmt.Errorf("%s is of another cluster than the device's data", request.URL.Host), response.Body.Close())
 	}
 	return answerOf(response)
 }

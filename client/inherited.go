@@ -10,6 +10,10 @@ import (
 
 // inherit gives the user what the device has from launches with none.
 func (c *Client) inherit() error {
+	if slices.Contains(c.identity.Removed, c.config.User) {
+		c.identity.Removed = withoutName(c.identity.Removed, c.config.User)
+		c.saveIdentity()
+	}
 	if c.config.User != nobody {
 		c.adoptCopies()
 		c.adoptEdits()

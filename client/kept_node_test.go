@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"net"
-	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -15,7 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-func TestTheNextLaunchGoesFirstToTheNodeThatTheDeviceWasSteeredTo(t *testing.T) {
+func TestTheNextLaunchDoesNotGoToANodeThatTheAppDoesNotName(t *testing.T) {
 	t.Parallel()
 	nodes := nodetest.Start(t, 3, func(config *node.Config) {
 		config.Cluster.Shards, config.Steer, config.Migrations = 1, gateway.SteerAll, must.Get(migration.Load(migrations))
@@ -58,7 +57,7 @@ func TestTheNextLaunchGoesFirstToTheNodeThatTheDeviceWasSteeredTo(t *testing.T) 
 	}
 	c, _ := w.open(config)
 	c.Connect()
-	if url := <-dials; url == device.own || !slices.ContainsFunc(nodes, func(n nodetest.Node) bool { return n.URL == url }) {
+	if url := <-dials; url != device.own {
 		t.Errorf("a device whose own URL is %s has gone first to %s", device.own, url)
 	}
 }

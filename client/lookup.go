@@ -16,7 +16,7 @@ const lookUpTimeout = 10 * time.Second
 // LookUp reads one record from the server, as the app's version shows it. The device need not hold it, and does not store it, and pending
 // edits do not show in it. It is nil if there is none that the token may read. Each node is asked at most once.
 func (s *Space) LookUp(ctx context.Context, collection, id string) (map[string]any, error) {
-	c := s.client
+	c := s.client.caller()
 	path := fmt.Sprintf("%s?version=%d&fingerprint=%s", s.pathOf(collection, id), c.version.Number, url.QueryEscape(c.version.Fingerprint))
 	client := c.httpClient(lookUpTimeout)
 	defer client.CloseIdleConnections()

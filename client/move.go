@@ -41,9 +41,10 @@ const CutOff MoveOption = 1
 // Move moves a record to another space, with its children, once the edits made so far have their verdicts. It
 // returns when the device shows the result. If ctx ends first, it may or may not happen, and to ask again is safe.
 // It needs a connection, but not the record. An app that may be offline calls [Space.QueueMove].
+// It is never made for another user than the one who asked: it then fails with [ErrUserChanged].
 func (s *Space) Move(ctx context.Context, collection, id, to string, options ...MoveOption) error {
 	body, _ := json.Marshal(map[string]any{"to": to, "cutOff": slices.Contains(options, CutOff)}) // it holds only text and a flag
-	c, network := s.client, &s.client.config.Network
+	c, network := s.client.caller(), &s.client.config.Network
 	sync := func() error { return c.syncAnd(ctx, func() error { return nil }) } // a move needs no room to overwrite erased values
 	if err := sync(); err != nil {
 		return err
@@ -58,6 +59,8 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 			return refusal
 		} else if err == nil {
 			return sync()
+		} else if errors.Is(err, ErrUserChanged) {
+			return err
 		} else if errors.Is(err, errStranger) {
 			if strangers++; strangers == maxStrangers {
 				return &MoveError{Detail: err.Error()}
@@ -74,7 +77,7 @@ func (s *Space) Move(ctx context.Context, collection, id, to string, options ...
 }
 
 // askToMove asks one node. Its error is a delay.
-func (c *Client) askToMove(ctx context.Context, client *http.Client, target, to string, body []byte) (*MoveError, error) {
+func (c caller) askToMove(ctx context.Context, client *http.Client, target, to string, body []byte) (*MoveError, error) {
 	text, refusal, err := c.request(ctx, client, http.MethodPost, target, body)
 	var answer struct {
 		To      string

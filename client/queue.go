@@ -66,7 +66,9 @@ func (c *Client) isSendable(e *Edit) bool { return c.own(e) && !e.notes.Aside }
 func (c *Client) Retry(e *Edit) (again *Edit, err error) {
 	defer c.session.Wake()
 	err = c.update(func() error {
-		if !c.has(e) || !e.isListedAsRejected() {
+		if !c.own(e) {
+			return ErrUserChanged
+		} else if !c.has(e) || !e.isListedAsRejected() {
 			return errors.New("the edit is not rejected, or has been dismissed or retried")
 		}
 		again, err = c.retry(e)
@@ -100,7 +102,9 @@ func (c *Client) retry(rejected ...*Edit) (last *Edit, _ error) {
 func (c *Client) SetAside(e *Edit) error {
 	defer c.session.Wake()
 	return c.update(func() error {
-		if !c.has(e) || e.verdict() != nil {
+		if !c.own(e) {
+			return ErrUserChanged
+		} else if !c.has(e) || e.verdict() != nil {
 			return errDecided
 		} else if v := c.catalog.Version(e.Version); v != nil && v.Fingerprint == e.notes.Fingerprint {
 			return fmt.Errorf("version %d is published, so the edit will get a verdict", e.Version)
@@ -118,7 +122,9 @@ var errDecided = errors.New("the edit has a verdict, or has been dismissed")
 func (c *Client) Resend(e *Edit) error {
 	defer c.session.Wake()
 	return c.update(func() error {
-		if !c.has(e) || e.verdict() != nil && !e.isReturned() {
+		if !c.own(e) {
+			return ErrUserChanged
+		} else if !c.has(e) || e.verdict() != nil && !e.isReturned() {
 			return errDecided
 		} else if !e.notes.Aside && !e.isReturned() {
 			return nil
@@ -138,7 +144,9 @@ func (c *Client) Resend(e *Edit) error {
 // Dismiss forgets an edit that is rejected or set aside.
 func (c *Client) Dismiss(e *Edit) error {
 	return c.update(func() error {
-		if c.has(e) && (e.notes.Aside || e.isRejected() || e.isReturned()) {
+		if !c.own(e) {
+			return ErrUserChanged
+		} else if c.has(e) && (e.notes.Aside || e.isRejected() || e.isReturned()) {
 			c.forget(e)
 		} else if c.has(e) && e.notes.Reapplied {
 			c.dismissReapplied(e)

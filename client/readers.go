@@ -84,8 +84,8 @@ func (d *device) Denied(denied *wire.Denied) error {
 
 func (s *Space) removeReader() {
 	c := s.client
-	if len(s.readers) == 0 || s.isHidden() {
-		c.dropStaged(s)
+	c.erasing = c.erasing || s.replica.Download.Steps > 0 // it may be hers
+	if c.dropStaged(s); len(s.readers) == 0 || s.isHidden() {
 		s.showCopy()
 		return
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -49,9 +50,26 @@ func (s *Space) trimHistory(bytes int) {
 	}
 }
 
+// forgetHistoryOf forgets some users' applied edits. Those of the others may yet be needed after a restore.
+func (s *Space) forgetHistoryOf(users []string) {
+	s.history = slices.DeleteFunc(s.history, func(e *Edit) bool {
+		isTheirs := slices.Contains(users, e.notes.User)
+		if isTheirs {
+			s.release(e)
+		}
+		return isTheirs
+	})
+}
+
 func (s *Space) forgetOldest() {
 	e := s.history[0]
-	s.history[0], s.history, s.historyBytes = nil, s.history[1:], s.historyBytes-len(e.body)
+	s.history[0], s.history = nil, s.history[1:]
+	s.release(e)
+}
+
+// release is for an edit that has left the history.
+func (s *Space) release(e *Edit) {
+	s.historyBytes -= len(e.body)
 	if !e.notes.Reapplied {
 		s.client.forget(e)
 	}

@@ -14,7 +14,7 @@ import (
 type Left struct {
 	// Done says that the device has sent all that it had, and received all that it had missed.
 	Done bool `json:"done"`
-	// Edits and Files are those of the user's that the server still lacks.
+	// Edits and Files are those of the user's that the server still lacks, with the edits that wait for access.
 	Edits int `json:"edits"`
 	Files int `json:"files"`
 	// State is that of the connection at the end, and Reason is why that is so, if it is known.
@@ -53,7 +53,7 @@ func (c *Client) SyncOnce(ctx context.Context) (Left, error) {
 		return Left{}, closed
 	}
 	status := c.Status()
-	left := Left{Edits: len(c.Pending()), Files: len(c.Uploads()), State: status.State}
+	left := Left{Edits: len(c.Pending()) + c.countWaitingForAccess(), Files: len(c.Uploads()), State: status.State}
 	if left.Done = err == nil && left.Edits+left.Files == 0; errors.Is(err, ctx.Err()) {
 		err = nil
 	}
@@ -64,6 +64,12 @@ func (c *Client) SyncOnce(ctx context.Context) (Left, error) {
 		left.Damage = damage.Error()
 	}
 	return left, nil
+}
+
+func (c *Client) countWaitingForAccess() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.editsWhere(func(e *Edit) bool { return c.own(e) && e.waitsForAccess() }))
 }
 
 // borrowConnection keeps the client connected until its result is called.

@@ -57,6 +57,7 @@ func (l loader) loadUpload(data []byte) error {
 	err := json.Unmarshal(data, u)
 	if err == nil {
 		l.uploads[u.key()] = u
+		l.lastID = slices.Max(append([]uint64{l.lastID, u.Edit}, u.NamedBy...)) // its edits may have been forgotten, and no other may get their ids
 	}
 	return err
 }
@@ -122,7 +123,7 @@ func (c *Client) putUpload(u *Upload) {
 	c.saveJSON(u.key(), u)
 }
 
-// disown reports whether an edit was one of those for which the upload is made. A later launch may give out the id of a forgotten edit again, so it takes only one.
+// disown reports whether an edit was one of those for which the upload is made. Release 0.4 gave out the id of a forgotten edit again, so it takes only one.
 func (u *Upload) disown(e *Edit) bool {
 	i := slices.Index(u.NamedBy, e.id)
 	if i >= 0 {

@@ -92,3 +92,16 @@ func TestTheCacheIsTrimmedWithOneLookAtEachUpload(t *testing.T) {
 		t.Error("an unsent file was taken for a cached one")
 	}
 }
+
+func TestAFileThatIsErasedBeforeItsUploadEndsLeavesTheDevice(t *testing.T) {
+	c := offline(t, NewMemory(), bundleOf(t, 1, withPhotos), here)
+	ref := must.Get(c.AddFile(strings.NewReader("passport"), ""))
+	echo(t, c, must.Get(c.Space(here).Create("jobs", "a", fields{"photos": []any{ref}})))
+	must.Do(t, c.update(func() error {
+		c.eraseFile(here, must.Get(parseRef(ref)).Hash)
+		return nil
+	}))
+	if hasUploads(t, c); c.openLocal(must.Get(parseRef(ref))) != nil {
+		t.Error("the device still has the file")
+	}
+}

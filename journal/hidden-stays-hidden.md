@@ -13,13 +13,13 @@ These were reasoned, and not measured.
 | Store the hidden slots in each rules entry | A new format, which the files of 0.4 lack |
 | **Work it out from all the rules files in the catalog** | Chosen. Nothing new is stored, and a catalog of 0.4 fails closed as it is loaded |
 
-[`scope_hiding.go`](../model/rules/scope_hiding.go) takes the files in order. What one file hid passes to the next with its own `unless`, if that file can neither name it nor hides it itself.
+[`scope_hiding.go`](../model/rules/scope_hiding.go) takes the files in order. What one file hid passes to the next with its own `unless`, if that file can neither name it nor hides it from the same users.
 
 ## What the first drafts got wrong
 
 - To judge an old file against today's versions made its guess at a replacement take in every later field, for ever. Each file is therefore judged against the versions that there were while it was in force.
 - "Able to name" first meant "connected by a lens to a field". But if a text is split into a label and a price, and the price is removed, the label is still connected. It now means that a write to the slot would show in that version.
-- A removed `price` that stays hidden also hides the `price_cents` that starts from it, so no new `unless` could ever widen that. A file that hides the result now takes over its inputs. To show it to everybody, write `unless: "true"`.
+- A removed `price` that stays hidden also hides the `price_cents` that starts from it, so no new `unless` could ever widen that. So a file that hid the result took over its inputs. An independent test then hid only `price > 500` from some users, and the others got the price. Now such a file decides who sees the result, and the input stays as it was.
 
 ## Rules that read a hidden field
 

@@ -97,3 +97,18 @@ A device that returns for less than its grace loses its note, and its next retur
 ## What is left
 
 A wrong first node costs what it did: a forwarded backlog, a distant catching up and a second handshake. That is now paid by new devices, and by those whose leader has changed. So leaders that stay put are worth more than before.
+
+## A memory is no proof
+
+The lease did not stop the first backlog from going to a superseded cluster, where 22 to 25 of 60 acknowledged edits were lost for good. Nor did it stop a token from going to whoever had a removed node's name.
+
+A device now keeps a node across launches and outages only if that is among the app's own URLs. It trusts any other for two minutes after it last heard from it, which covers a link that drops.
+
+| Option | |
+|---|---|
+| The node proves itself in its first frame, with a key that came with the move | It costs no round trip, and stops the stranger. But a superseded cluster has the key too, and nodes share no secret today |
+| `restore --since` has the old cluster turn devices away | The old cluster may be out of reach, and a rehearsal would stop the real one |
+| Ask the app's URLs whether the node is still theirs | It saves the forwarding, but not the handshake, and [steering](steering.md) found that a second handshake before the backlog is worse |
+| **Believe only the app's URLs** | Built. It removes the note's life, its check of TLS and the overdue launch |
+
+An app that lists every node loses nothing, and the fleet does so. One that gives only a load balancer's URL, with `--steer`, is back at the "Before" of [the first table](#what-remembering-gained): 1.92 handshakes for each return, and 159 KB more between nodes. That was not measured again.

@@ -20,9 +20,20 @@ These were reasoned, and not measured.
 A record reaches a device with a part only in a download, so a record that got a label after the lease ended was never sent to her. The lease's key is a hash of the claim's expression and its value, so it outlasts new rules.
 The row is among the standings, under a key that no subject can have. A node of 0.4 stores and backs it up unread, so it needs no gate and no new format.
 
-## A wrong guess
+## Wrong guesses
 
 The first version read histories only through the present scopes. The law of scopes then had 3 of 631 honest additions refused, in 48 histories with 15 new rules files. Former scopes now count too.
+
+An independent test of that version, on real nodes, found it both too wide and too narrow.
+
+| Found | Now |
+|---|---|
+| A lease had no start, so whoever joined a crew could change all that it had ever had, and a new hire what only former scopes gave | A lease has the position and the catalog's revision of its first download |
+| To adopt scopes refused the work that was pending on whole copies | A space notes a whole download as it meets its subject, in the same commit. For a subject of 0.4, the log shows that she came before the scopes |
+| With no leases, as after the upgrade or a move, narrowed scopes refused work under an unchanged token | The present token stands for the time before the first lease |
+| A restore forgot that it had met her, and held her confirmed edit | An edit from a lost history is judged by her token and the record's history alone |
+
+To waive the guard for every edit that says it is from a lost history would bring back all confirmed work. But a changed app can say that of any edit.
 
 ## What it costs
 
@@ -32,7 +43,8 @@ One commit a day for each subject in each space with scopes, for which the downl
 
 The edit is then refused and kept, and an admin can apply it.
 
-- The last download under the old token was from a node of 0.4, or was of the whole space before the rules had scopes.
+- Her token has changed, and her last download under the old one was from a node of 0.4, or has been lost in a restore.
+- A restore has lost the edit that gave her the record, and no device sends that again.
 - The scopes have changed more than eight times since, or an amendment has changed what the record's history reads as.
 - The record has moved to another space, and her token has changed too. Leases are not carried with a move.
 - The record's history has expired.

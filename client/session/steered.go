@@ -15,23 +15,27 @@ import (
 )
 
 // A device goes first to the node that it was last steered to, since that most likely still leads its shard. journal/homing.md has the measurements.
+//
+// It sends its token and its edits before the node has said a word. So it goes to one that is not among the app's own URLs only while it has
+// just heard from that, or of it. The name may since have passed to a stranger, or the app's URLs to a cluster that replaces the node's.
 
 const (
 	// maxMisses is how many connections in a row may bring nothing before that node is given up. One or two say more about the link.
 	maxMisses = 3
-	// noteLife is how long a stored note is good for. The node's name may pass to somebody else in the end.
-	noteLife = 30 * 24 * time.Hour
+	// trustTime is how lately that must have been. It covers a link that drops, and no absence.
+	trustTime = 2 * time.Minute
 	// The app's URLs may come to name another cluster, so their word for a node holds for maxLease at most. The device may then still use the node
-	// for a grace, in which a returning one syncs, before it comes in by those URLs again. Both vary, so that devices do not come together.
+	// for a grace before it comes in by those URLs again. Both vary, so that devices do not come together.
 	maxLease           = time.Hour
 	minGrace, maxGrace = time.Minute, 5 * time.Minute
 )
 
 // A NodeKeeper is a [Device] that stores a short note of the node that it was steered to, so that its next launch goes there first.
+// It is told only of a node among the app's own URLs.
 // Losing the note costs only time.
 type NodeKeeper interface {
 	KeptNode() string
-	// KeepNode replaces the note. It is called only when that changes, which is a few times an hour.
+	// KeepNode replaces the note. It is called only when that changes.
 	KeepNode(note string)
 }
 
@@ -40,6 +44,8 @@ type steered struct {
 	url     string
 	isFresh bool // the cluster has only just named it, so the device does not offer to move on
 	misses  int  // connections in a row that opened and were of no use
+	// heard is when the device last heard from the node, or was sent there, by a clock that runs while the device sleeps.
+	heard time.Time
 	// leaseEnd is set by a move from one of the app's own URLs. Nothing that another node says extends it.
 	leaseEnd time.Time
 	graceEnd time.Time // zero until a connection has found the lease over
@@ -53,6 +59,20 @@ func newLease() time.Time { return time.Now().Add(maxLease - rand.N(maxLease/2))
 func (r *route) isOverdue() bool {
 	left := time.Until(r.steered.leaseEnd)
 	return r.steered.url != "" && (left <= 0 || left > maxLease) && !slices.Contains(r.URLs, r.steered.url)
+}
+
+var errUntrusted = errors.New("the device has not heard from its node for too long")
+
+// trusts reports whether the device may send its token to a URL that it has dialled, or would.
+func (r *route) trusts(url string) bool {
+	return slices.Contains(r.URLs, url) || time.Since(r.steered.heard).Abs() <= trustTime
+}
+
+// forgetUntrusted comes before each connection.
+func (r *route) forgetUntrusted() {
+	if !r.trusts(r.url()) {
+		r.steered = steered{}
+	}
 }
 
 func (s steered) isGraceOver() bool { return !s.graceEnd.IsZero() && !time.Now().Before(s.graceEnd) }
@@ -108,10 +128,11 @@ func (c *connection) isRefusedByRecalled(err error) bool {
 }
 
 // NoteOf returns what a [NodeKeeper] on this network is given once the node at url, to which it has just been steered, has welcomed it.
-func (n *Network) NoteOf(url string) string { return n.noteOf(url, newLease()) }
-
-func (n *Network) noteOf(url string, leaseEnd time.Time) string {
-	return fmt.Sprint(n.digest(), " ", leaseEnd.Unix(), " ", url)
+func (n *Network) NoteOf(url string) string {
+	if !slices.Contains(n.URLs, url) {
+		return ""
+	}
+	return fmt.Sprint(n.digest(), " ", url)
 }
 
 // digest changes with the app's URLs, in whatever order they come, and with its home.
@@ -119,20 +140,12 @@ func (n *Network) digest() uint32 {
 	return crc32.ChecksumIEEE([]byte(strings.Join(append(slices.Sorted(slices.Values(n.URLs)), n.Home), " ")))
 }
 
-// nodeIn returns the node in a note, or none unless the note is recent and the device could be moved there now.
+// nodeIn returns the node in a note, or none unless that is what this network would have noted.
 func (n *Network) nodeIn(note string) steered {
-	var digest uint32
-	var seconds int64
-	var url string
-	if _, err := fmt.Sscan(note, &digest, &seconds, &url); err != nil || digest != n.digest() || n.Home == "" {
-		return steered{}
+	if _, url, _ := strings.Cut(note, " "); n.Home != "" && note != "" && note == n.NoteOf(url) {
+		return steered{url: url}
 	}
-	leaseEnd := time.Unix(seconds, 0)
-	isRecent := time.Since(leaseEnd).Abs() <= noteLife
-	if !isRecent || !wire.IsSecure(url) && slices.ContainsFunc(n.URLs, wire.IsSecure) {
-		return steered{}
-	}
-	return steered{url: url, leaseEnd: leaseEnd}
+	return steered{}
 }
 
 // recallNode reads the note as the session starts. A move that was under way when it stopped is only a memory now.
@@ -144,14 +157,8 @@ func (s *Session) recallNode() {
 	}
 }
 
-// keepWelcomingNode is called at a connection's first Welcome. An overdue note serves one launch, however short that is.
-func (s *Session) keepWelcomingNode() {
-	if s.route.steered.url == "" || s.route.isOverdue() {
-		s.keep("")
-	} else {
-		s.keep(s.route.noteOf(s.route.steered.url, s.route.steered.leaseEnd))
-	}
-}
+// keepWelcomingNode is called at a connection's first Welcome.
+func (s *Session) keepWelcomingNode() { s.keep(s.route.NoteOf(s.route.steered.url)) }
 
 // dropStaleNote has the store forget a node that the session has given up.
 func (s *Session) dropStaleNote() {

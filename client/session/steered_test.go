@@ -24,12 +24,19 @@ type keeper struct {
 func (k keeper) KeptNode() string     { return k.note.Load().(string) }
 func (k keeper) KeepNode(note string) { k.note.Store(note) }
 
-// launchWith starts a device whose own URLs are nodes 1 and up, and which has stored that it was steered to node 0.
+// launchWith starts a device whose own URLs are nodes 1 and up, and which has just lost node 0, to which it was steered.
 func launchWith(r *row, network Network) keeper {
-	network.URLs, network.Home = network.URLs[1:], space
+	network.URLs = network.URLs[1:]
+	return launchAt(r, network, steered{url: "http://0", heard: time.Now(), leaseEnd: newLease()}, "")
+}
+
+func launchAt(r *row, network Network, at steered, note string) keeper {
+	network.Home = space
 	k := keeper{&probe{cursor: 2, ends: make(chan error, 64)}, new(atomic.Value)}
-	k.KeepNode(network.NoteOf("http://0"))
-	r.t.Cleanup(New(network, k, space).Start(r.t.Context()))
+	k.KeepNode(note)
+	s := New(network, k, space)
+	s.route.steered = at
+	r.t.Cleanup(s.Start(r.t.Context()))
 	return k
 }
 
@@ -71,17 +78,24 @@ func TestANodeThatRefusesConnectionsCostsNoTime(t *testing.T) {
 	})
 }
 
-func TestTheMemoryOutlastsAnOutage(t *testing.T) {
-	inRow(t, 0, func(r *row, network Network) {
-		r.refuse(maxCandidates)
-		launchWith(r, network)
-		time.Sleep(time.Hour)
-		synctest.Wait()
-		r.refuse(0)
-		if r.greeted(); !strings.HasSuffix(r.nodesDialled(), "0") {
-			t.Error("it has gone to another node")
-		}
-	})
+func TestOnlyTheMemoryOfOneOfTheAppsOwnNodesOutlastsAnOutage(t *testing.T) {
+	for _, isOwn := range []bool{true, false} {
+		inRow(t, 0, func(r *row, network Network) {
+			r.refuse(maxCandidates)
+			if network.Home = space; isOwn {
+				slices.Reverse(network.URLs)
+				launchAt(r, network, steered{}, network.NoteOf("http://0"))
+			} else {
+				launchWith(r, network)
+			}
+			time.Sleep(time.Hour)
+			synctest.Wait()
+			r.refuse(0)
+			if r.greeted(); strings.HasSuffix(r.nodesDialled(), "0") != isOwn {
+				t.Errorf("with its node among its own URLs: %v, it has dialled %s", isOwn, r.nodesDialled())
+			}
+		})
+	}
 }
 
 func TestARememberedNodeIsNotBelievedWhenItRefuses(t *testing.T) {
@@ -158,36 +172,33 @@ func TestADeviceStaysWithItsNodeWhileItsOwnURLsAreDown(t *testing.T) {
 
 func TestNeitherAWelcomeNorAMoveByTheNodeExtendsItsLease(t *testing.T) {
 	inRow(t, 0, func(r *row, network Network) {
-		r.refuse(maxCandidates)
-		k := launchWith(r, network)
-		time.Sleep(2 * maxLease)
-		synctest.Wait()
-		r.refuse(0)
+		network.URLs = network.URLs[1:]
+		launchAt(r, network, steered{url: "http://0", heard: time.Now(), leaseEnd: time.Now()}, "")
 		r.greeted(&wire.Close{Cause: wire.Moved, URL: "http://9"})
-		if r.greeted(); !strings.HasSuffix(r.nodesDialled(), "09") || k.KeptNode() != "" {
-			t.Errorf("it keeps %q", k.KeptNode())
+		if stay := staysFor(<-r.lines); !strings.HasPrefix(r.nodesDialled(), "09") || stay > maxGrace+2*idlePing {
+			t.Errorf("it has dialled %s, and stayed for %v", r.nodesDialled(), stay)
 		}
 	})
 }
 
-func TestANoteIsGoodOnlyForTheAppThatMadeIt(t *testing.T) {
+func TestANoteIsGoodOnlyForTheAppThatMadeItAndForItsOwnNodes(t *testing.T) {
 	app := Network{URLs: []string{"https://a", "https://b"}, Home: space}
-	note := app.NoteOf("https://node")
+	note := app.NoteOf("https://a")
 	for name, c := range map[string]struct {
 		urls       []string
 		home, note string
 	}{
-		"other URLs":   {[]string{"https://a", "https://c"}, space, note},
-		"another home": {app.URLs, "north:other", note},
-		"no TLS":       {app.URLs, space, app.NoteOf("http://node")},
-		"old age":      {app.URLs, space, fmt.Sprint(app.digest(), time.Now().Add(-noteLife-time.Hour).Unix(), " https://node")},
-		"damage":       {app.URLs, space, "https://node"},
+		"other URLs":           {[]string{"https://a", "https://c"}, space, note},
+		"another home":         {app.URLs, "north:other", note},
+		"another node":         {app.URLs, space, fmt.Sprint(app.digest(), " https://node")},
+		"one of release 0.4's": {app.URLs, space, fmt.Sprint(app.digest(), time.Now().Unix(), " https://node")},
+		"damage":               {app.URLs, space, "https://a"},
 	} {
 		if url := (&Network{URLs: c.urls, Home: c.home}).nodeIn(c.note).url; url != "" {
 			t.Errorf("in spite of %s, it goes to %s", name, url)
 		}
 	}
-	if slices.Reverse(app.URLs); app.nodeIn(note).url != "https://node" {
+	if slices.Reverse(app.URLs); app.nodeIn(note).url != "https://a" {
 		t.Error("the order of the URLs matters")
 	}
 }

@@ -14,6 +14,7 @@ type Audience struct {
 	Hidden []schema.Slot
 
 	scopes       *Scopes
+	claims       map[string]any
 	hiddenTables []schema.Slot
 	// secret are those of Hidden that would be so even if the rules fitted the schema.
 	secret []schema.Slot
@@ -21,16 +22,7 @@ type Audience struct {
 
 // Audience returns that of a token with these claims.
 func (s *Scopes) Audience(claims map[string]any) *Audience {
-	a := &Audience{scopes: s}
-	for _, sc := range s.scopes {
-		if sc.All {
-			a.Labels = append(a.Labels, Label{Collection: sc.Table})
-		}
-		for i, program := range sc.tokens {
-			result, _ := evaluate(program, claims)
-			a.Labels = sc.appendValues(a.Labels, i, result, MaxTokenLabels)
-		}
-	}
+	a := &Audience{Labels: s.labelsFor(claims), scopes: s, claims: claims}
 	for i := range s.hidings {
 		if s.hidings[i].binds(claims) {
 			a.Hidden, a.secret = append(a.Hidden, s.hidings[i].slots...), append(a.secret, s.hidings[i].secret...)
@@ -44,6 +36,19 @@ func (s *Scopes) Audience(claims map[string]any) *Audience {
 		}
 	}
 	return a
+}
+
+func (s *Scopes) labelsFor(claims map[string]any) (labels []Label) {
+	for _, sc := range s.scopes {
+		if sc.All {
+			labels = append(labels, Label{Collection: sc.Table})
+		}
+		for i, program := range sc.tokens {
+			result, _ := evaluate(program, claims)
+			labels = sc.appendValues(labels, i, result, MaxTokenLabels)
+		}
+	}
+	return labels
 }
 
 func (a *Audience) hides(slot schema.Slot) bool {

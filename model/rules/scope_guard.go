@@ -103,7 +103,7 @@ func (g *Guard) judgeStep(step *lens.Step) Verdict {
 	case step.Op != nil && step.Op.Create && g.adoptsOthers(step.Key):
 		return g.refusal(ScopeGuard, step.Key, "other users' records belong to that id")
 	case g.trespasses(step):
-		return g.refusal(ScopeGuard, step.Key, "it changes or adds to a record that this user is not known to have held")
+		return g.judgeTrespass(step)
 	}
 	return Verdict{}
 }
@@ -155,6 +155,11 @@ func (g *Guard) refusal(rule string, key lens.Key, why string) Verdict {
 	return Verdict{Code: lens.RuleRefused, Rule: rule, Reason: reason}
 }
 
+func (g *Guard) hold(rule string, key lens.Key, why string) Verdict {
+	reason := fmt.Sprintf("rule %s cannot judge the update of %s %.60q: %s", rule, g.scopes.book().nameOf(key.Table), key.ID, why)
+	return Verdict{Code: lens.RuleUndecided, Rule: rule, Reason: reason}
+}
+
 // touches reports whether a step gives a cell to any of some slots, or its op asks to. If a write that adds no cell did not count,
 // the verdict would say whether its value was the present one.
 func (g *Guard) touches(step *lens.Step, isAmong func(schema.Slot) bool) bool {
@@ -173,9 +178,7 @@ func (g *Guard) judgeHidden(step *lens.Step) Verdict {
 	if g.touches(step, func(slot schema.Slot) bool { return slices.Contains(g.secret, slot) }) {
 		return g.refusal(HideGuard, step.Key, "it writes a field that is hidden from this user")
 	}
-	reason := fmt.Sprintf("rule %s cannot judge the update of %s %.60q: it writes a field that is hidden until the rules are published again",
-		HideGuard, g.scopes.book().nameOf(step.Key.Table), step.Key.ID)
-	return Verdict{Code: lens.RuleUndecided, Rule: HideGuard, Reason: reason}
+	return g.hold(HideGuard, step.Key, "it writes a field that is hidden until the rules are published again")
 }
 
 // relabels goes by slots, and not by values. Otherwise a write that changed nothing would make its writer the author of the last change.

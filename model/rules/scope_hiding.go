@@ -15,6 +15,7 @@ import (
 
 // A hiding is a [schema.Hiding], compiled, or what is left of one from an earlier file.
 type hiding struct {
+	*schema.Hiding
 	unless *expr.Program
 	// table is the stored table, and fields are those that the file has named, or that no later file has been able to name.
 	table  schema.Slot
@@ -84,7 +85,7 @@ func (s *Scopes) compileHiding(file rulesFile, from *schema.Hiding) (h hiding, e
 		}
 	}
 	named := append([]schema.Slot{collection.Slot}, from.Fields...)
-	h.table, h.fields, h.misfit = collection.Slot, from.Fields, b.lacks(named)
+	h.Hiding, h.table, h.fields, h.misfit = from, collection.Slot, from.Fields, b.lacks(named)
 
 	fields := slices.DeleteFunc(catalog.Within(file.Rules, from), func(slot schema.Slot) bool { return slot.Version() > file.latest })
 	fields = append(fields, catalog.Exposing(b.version, fields, catalog.HiddenWith(file.Rules, from))...)
@@ -132,18 +133,28 @@ func (s *Scopes) isMadeFromOlder(slot schema.Slot, version uint32) bool {
 	return slices.ContainsFunc(catalog.Version(slot.Version()).Lenses, introduces) && catalog.Connected(slot)[0].Version() <= version
 }
 
-// leftOf returns what still holds of a hiding under the next file: its fields of then that the file cannot name, and does not hide itself.
+// leftOf returns what still holds of a hiding under the next file: its fields of then that the file cannot name, and does not itself hide
+// from the same users. A formula's result that the file names is the file's to show.
 func (s *Scopes) leftOf(h hiding, next rulesFile, own []hiding) hiding {
 	catalog := s.t.Catalog()
-	left := hiding{unless: h.unless, table: h.table, isFormer: true}
+	left := hiding{Hiding: h.Hiding, unless: h.unless, table: h.table, isFormer: true}
 	for _, slot := range h.slots {
 		wasField := slot.Version() <= next.first && catalog.Version(slot.Version()).Shows(slot)
-		isTakenOver := slices.ContainsFunc(own, func(h hiding) bool { return slices.Contains(h.slots, slot) })
-		if wasField && !isTakenOver && !s.t.Reaches(slot, next.Version) {
+		takesOver := func(other hiding) bool {
+			return slices.Contains(other.slots, slot) && (other.Unless == nil || reflect.DeepEqual(other.Unless, h.Unless))
+		}
+		if wasField && !slices.ContainsFunc(own, takesOver) && !s.t.Reaches(slot, next.Version) {
 			left.fields = append(left.fields, slot)
 		}
 	}
-	left.slots = catalog.Revealing(left.fields...)
+	var named []schema.Slot
+	for _, other := range own {
+		named = append(named, catalog.Connected(other.fields...)...)
+	}
+	connected := catalog.Connected(left.fields...)
+	left.slots = slices.DeleteFunc(catalog.Revealing(left.fields...), func(slot schema.Slot) bool {
+		return slices.Contains(named, slot) && !slices.Contains(connected, slot)
+	})
 	left.secret = left.slots
 	return left
 }

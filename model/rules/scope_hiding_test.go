@@ -94,9 +94,9 @@ func TestWhatHasBeenHiddenStaysHidden(t *testing.T) {
 				r.Hide = []schema.Hiding{{Table: r.Hide[0].Table, Fields: r.Hide[0].Fields[:1]}}
 			})
 		}, "cents price"},
-		"a formula's result that is shown again": {func(d *depot) {
-			d.migrate("2", inCents+", {remove: jobs.price}").publish("2", byAssignee, `{collection: jobs, fields: [cents], unless: "true"}`)
-		}, ""},
+		"a formula's result that is shown to some": {func(d *depot) {
+			d.migrate("2", inCents+", {remove: jobs.price}").publish("2", byAssignee, `{collection: jobs, fields: [cents], unless: auth.sub == "ana"}`)
+		}, "price"},
 		"what is added inside a hidden object": {func(d *depot) {
 			d.hide("1", "billing").migrate("2", "{add: jobs.billing.margin, type: int}, {add: jobs.billing.lines, type: list, of: {sum: int}}")
 		}, "billing.lines.sum billing.margin billing.rate"},

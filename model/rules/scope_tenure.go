@@ -2,6 +2,7 @@ package rules
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -16,11 +17,19 @@ import (
 // A token with a part may change a record only if its user holds it, has made it, or has held it. A record's history says which labels it
 // has had. The labels of her earlier tokens are known from the leases that the space has given her for them.
 
-// Leases say until when, in Unix milliseconds, a subject's devices may have been sent the records of each label that a token gave her.
-type Leases map[uint64]uint64
+// A Lease says when a subject's devices may have been sent the records of one label, which a token gave her.
+type Lease struct {
+	// Position and Revision are those of the log and the catalog at her first such download. They are 0 if she may have had an earlier one.
+	Position, Revision uint64
+	// Until is in Unix milliseconds.
+	Until uint64
+}
 
-// WholeSpace is the key of the lease for a token that holds all of a space.
-const WholeSpace uint64 = 0
+// Leases are those of one subject in one space.
+type Leases map[uint64]Lease
+
+// The keys of the leases for a token that holds all of a space, while the rules have scopes and before they have had any.
+const WholeSpace, BeforeScopes uint64 = 0, 2
 
 // LeaseKeys returns those of the token's labels.
 func (a *Audience) LeaseKeys() (keys []uint64) {
@@ -47,10 +56,10 @@ func hashOf(tree *expr.Node) uint64 {
 // maxFormerScopes is under how many of the last rules with other scopes a subject's tenures count.
 const maxFormerScopes = 8
 
-// formerScopes are those of earlier rules, which were replaced at a time in Unix milliseconds.
+// formerScopes are those of earlier rules, with the entry that replaced them.
 type formerScopes struct {
 	*Scopes
-	replaced uint64
+	next *schema.Entry
 }
 
 func (s *Scopes) compileFormers() (formers []formerScopes) {
@@ -61,7 +70,7 @@ func (s *Scopes) compileFormers() (formers []formerScopes) {
 		}
 		if next != nil && e.Rules.HasScopes() && !reflect.DeepEqual(e.Rules.Scopes, next.Rules.Scopes) {
 			if former, err := labelling(s.t, e.Rules); err == nil { // they have compiled before
-				formers = append(formers, formerScopes{former, uint64(next.Time)})
+				formers = append(formers, formerScopes{former, next})
 			}
 		}
 		next = &e
@@ -72,10 +81,18 @@ func (s *Scopes) compileFormers() (formers []formerScopes) {
 // Tenures tells a guard what the space knows of its user's past.
 type Tenures interface {
 	Leases() Leases
-	// HadMet reports whether the space had met her before a position. Otherwise a newcomer could edit what her crew once had.
-	HadMet(position uint64) bool
+	// Met returns the first position after the space met her, and a time by which it had. Both are 0 if the space cannot know when she came.
+	Met() (position, time uint64)
 	// TimeOf returns when the server applied an op to a record, or an earlier time.
 	TimeOf(record lens.Key, op *lens.Stamp) uint64
+}
+
+// judgeTrespass refuses a step that [Guard.trespasses]. It holds it while the rules do not say whose such records are.
+func (g *Guard) judgeTrespass(step *lens.Step) Verdict {
+	if len(g.scopes.unclear) > 0 && !g.scopes.Covers(step.Key.Table) {
+		return g.hold(ScopeGuard, step.Key, "the rules must first name a parent for each collection that has several")
+	}
+	return g.refusal(ScopeGuard, step.Key, "it changes or adds to a record that this user is not known to have held")
 }
 
 // trespasses reports whether a step changes a record that the user has never held, or puts one below such a record.
@@ -109,7 +126,7 @@ func (g *Guard) mayChange(key lens.Key) bool {
 	if g.held[key] || !g.Record(key).Exists() {
 		return true
 	}
-	isHers := g.shares(g.scopes.labelsOf(g.scopes.lineageOf(key, g.Record))) || g.hasMade(key) || g.hasHeld(key)
+	isHers := g.Holds(key, g.Record) || g.hasMade(key) || g.hasHeld(key)
 	if isHers {
 		if g.held == nil {
 			g.held = map[lens.Key]bool{}
@@ -124,31 +141,69 @@ func (g *Guard) hasMade(key lens.Key) bool {
 	return birth.Position != 0 && birth.Subject == g.Subject
 }
 
-func (g *Guard) hasHeld(key lens.Key) bool {
-	leases := g.Tenures.Leases()
-	if until := leases[WholeSpace]; until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key))) < until {
-		return true
+// A past is what is known of the tokens that a user has had.
+type past struct {
+	leases     Leases
+	met, metBy uint64
+}
+
+// leaseOf returns that of a label, which her present token may have. For a time in which she had no leases, that token is all there is to go by.
+func (p *past) leaseOf(key uint64, isPresent, isFormer bool) Lease {
+	lease, isGiven := p.leases[key]
+	cameBeforeLeases := slices.ContainsFunc(slices.Collect(maps.Values(p.leases)), func(l Lease) bool { return l.Revision == 0 })
+	if isUnknown := p.met == 0 || len(p.leases) == 0 || isFormer && cameBeforeLeases; isPresent && (isGiven || isUnknown) {
+		lease.Until = math.MaxUint64
 	}
-	return g.hasHeldUnder(g.scopes, key, func(l Label) uint64 {
-		if slices.Contains(g.Labels, l) {
-			return math.MaxUint64
-		}
-		return leases[g.scopes.leaseKey(l)]
-	}) || slices.ContainsFunc(g.scopes.formers(), func(f formerScopes) bool {
-		return g.hasHeldUnder(f.Scopes, key, func(l Label) uint64 { return min(leases[f.leaseKey(l)], f.replaced) })
-	})
+	if p.met == 0 {
+		lease.Position, lease.Revision = 0, 0
+	}
+	return lease
+}
+
+// precedes reports whether she had a lease before an entry of the catalog.
+func (p *past) precedes(lease Lease, e *schema.Entry) bool {
+	if lease.Revision != 0 {
+		return lease.Revision < e.Revision
+	}
+	return p.metBy < uint64(e.Time)
+}
+
+func (g *Guard) hasHeld(key lens.Key) bool {
+	p := past{leases: g.Tenures.Leases()}
+	p.met, p.metBy = g.Tenures.Met()
+	return g.hasHeldAll(&p, key) || g.hasHeldUnder(&p, formerScopes{Scopes: g.scopes}, key) ||
+		slices.ContainsFunc(g.scopes.formers(), func(f formerScopes) bool { return g.hasHeldUnder(&p, f, key) })
+}
+
+// hasHeldAll reports whether a record is older than the end of a token for the whole space. Whoever came before there were scopes had one.
+func (g *Guard) hasHeldAll(p *past, key lens.Key) bool {
+	until, entries := p.leases[WholeSpace].Until, g.scopes.t.Catalog().Entries()
+	first := uint64(entries[slices.IndexFunc(entries, func(e schema.Entry) bool { return e.Rules.HasScopes() })].Time)
+	if _, isNoted := p.leases[BeforeScopes]; isNoted || p.met != 0 && p.metBy < first {
+		until = max(until, first)
+	}
+	return until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key))) < until
 }
 
 // hasHeldUnder goes back through the labels that some scopes give a record, for as long as its history has them.
-// until says until when a label was the user's, or gives 0.
-func (g *Guard) hasHeldUnder(s *Scopes, key lens.Key, until func(Label) uint64) bool {
-	for end, count := uint64(math.MaxUint64), 0; count <= maxTenures && g.Tenures.HadMet(end); count++ {
+func (g *Guard) hasHeldUnder(p *past, s formerScopes, key lens.Key) bool {
+	present := s.labelsFor(g.claims)
+	for end, count := uint64(math.MaxUint64), 0; count <= maxTenures && end >= p.met; count++ {
 		line := s.lineageOf(key, func(key lens.Key) *lens.Record { return g.before(key, end) })
 		if len(line) == 0 {
 			break
 		}
-		relabelled, began := g.lastRelabelling(s, line)
-		if slices.ContainsFunc(s.labelsOf(line), func(l Label) bool { return until(l) != 0 && g.Tenures.TimeOf(relabelled, &began) < until(l) }) {
+		relabelled, began := g.lastRelabelling(s.Scopes, line)
+		wasHers := func(l Label) bool {
+			lease := p.leaseOf(s.leaseKey(l), slices.Contains(present, l), s.next != nil)
+			if s.next != nil {
+				if lease.Until = min(lease.Until, uint64(s.next.Time)); !p.precedes(lease, s.next) {
+					return false
+				}
+			}
+			return lease.Until != 0 && lease.Position < end && g.Tenures.TimeOf(relabelled, &began) < lease.Until
+		}
+		if slices.ContainsFunc(s.labelsOf(line), wasHers) {
 			return true
 		}
 		end = began.Position

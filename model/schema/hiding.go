@@ -112,8 +112,12 @@ func (c *Catalog) Probed(r *Rule, hidden []Slot) *RuleInput {
 			continue
 		}
 		read := parts[0].Inputs()
-		if at := slices.IndexFunc(read, func(index int) bool { return isHidden(r.Inputs[index].Slot) }); at >= 0 && slices.ContainsFunc(read, isChosen) {
-			return &r.Inputs[read[at]]
+		// In a new record she chooses the hidden fields too, though not its parent's.
+		hasNew := slices.Contains(r.On, OnCreate) && slices.ContainsFunc(read, func(index int) bool { return r.Inputs[index].From == FromAfter })
+		for _, index := range read {
+			if in := &r.Inputs[index]; isHidden(in.Slot) && (slices.ContainsFunc(read, isChosen) || hasNew && in.From == FromParent) {
+				return in
+			}
 		}
 	}
 	return nil

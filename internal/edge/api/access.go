@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // An access says who may call a route.
@@ -145,7 +146,7 @@ func (s *Server) crossOrigin(next http.Handler) http.Handler {
 		AllowedOrigins: origins,
 		AllowedMethods: []string{http.MethodGet, http.MethodPost},
 		AllowedHeaders: []string{"Authorization", "Content-Type", "Last-Event-ID", "Range"},
-		ExposedHeaders: []string{model.CursorHeader, model.RevisionHeader, model.UntranslatedHeader, "Retry-After", "Content-Range"},
+		ExposedHeaders: []string{model.CursorHeader, model.RevisionHeader, model.UntranslatedHeader, wire.ClusterHeader, "Retry-After", "Content-Range"},
 		MaxAge:         int(preflightLife.Seconds()),
 	})
 	return policy.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

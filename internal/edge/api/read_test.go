@@ -374,3 +374,12 @@ func TestALaterPageOfAnExpiredHistoryMakesUpNoPreviousValue(t *testing.T) {
 		s.get(path + "&after=" + after).has(`{"history": [{"translated": {"inexact": true}}]}`).omits("previous")
 	})
 }
+
+func TestAnAnswerNamesItsCluster(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	got, want := s.get(crew+"/log").header.Get("Shapeshift-Cluster"), s.node.Shards.Translator().Catalog().Cluster()
+	if got != fmt.Sprint(want) || want == 0 {
+		t.Errorf("it names %q, and the cluster is %d", got, want)
+	}
+}

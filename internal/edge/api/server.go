@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"strconv"
 	"sync"
 	"time"
 
@@ -44,6 +45,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 //go:embed openapi.yaml
@@ -276,6 +278,7 @@ func (s *Server) run(route route, c *call) (err error) {
 		return err
 	}
 	defer leave()
+	c.w.Header().Set(wire.ClusterHeader, strconv.FormatUint(s.Shards.Translator().Catalog().Cluster(), 10))
 	if err := c.checkQuery(route.path); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -31,6 +32,9 @@ const (
 type Renewal struct {
 	Space, Subject string
 	Keys           []byte
+	// Head and Revision are those of the download. IsStranger says that the space had yet to meet the subject.
+	Head, Revision uint64
+	IsStranger     bool
 }
 
 // LeaseMethod renews a subject's leases.
@@ -42,7 +46,7 @@ func DueLeases(v *space.View, subject string, keys []uint64, now time.Time) (enc
 		return nil
 	}
 	leases, soon := readLeases(v, subject), uint64(now.Add(leaseMargin).UnixMilli())
-	if slices.ContainsFunc(keys, func(key uint64) bool { return leases[key] < soon }) {
+	if slices.ContainsFunc(keys, func(key uint64) bool { return leases[key].Until < soon }) {
 		for _, key := range keys {
 			encoded = binary.BigEndian.AppendUint64(encoded, key)
 		}
@@ -54,17 +58,40 @@ func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (boo
 	until := uint64(d.config.Now().Add(leaseTime).UnixMilli())
 	return true, d.config.Leader.DoRegardless(ctx, shard, r.Space, func(tx *lead.Tx) error {
 		leases := readLeases(tx.View, r.Subject)
+		first := rules.Lease{Position: r.Head, Revision: r.Revision}
+		if len(leases) == 0 && !r.IsStranger { // she may have had these labels under a release that gave no leases
+			first = rules.Lease{}
+		}
 		for keys := r.Keys; len(keys) >= 8; keys = keys[8:] {
-			leases[binary.BigEndian.Uint64(keys)] = until
+			lease, isGiven := leases[binary.BigEndian.Uint64(keys)]
+			if !isGiven {
+				lease = first
+			}
+			lease.Until = until
+			leases[binary.BigEndian.Uint64(keys)] = lease
 		}
-		latestFirst := slices.SortedFunc(maps.Keys(leases), func(a, b uint64) int { return cmp.Or(cmp.Compare(leases[b], leases[a]), cmp.Compare(a, b)) })
-		var b []byte
-		for _, key := range latestFirst[:min(len(latestFirst), len(r.Keys)/8+maxFormerLeases)] {
-			b = wire.AppendUint(appendDigest(b, key), leases[key])
-		}
-		tx.Put(standingRows, leaseRow+r.Subject, wire.Freeze(b))
+		saveLeases(tx, r.Subject, leases, len(r.Keys)/8+maxFormerLeases)
 		return nil
 	})
+}
+
+// noteWholeBeforeScopes is for a subject whom a space meets with a token for all of it. The rules may come to have scopes while she is away.
+func noteWholeBeforeScopes(tx *lead.Tx, subject string) {
+	hasScopes := func(e schema.Entry) bool { return e.Rules.HasScopes() }
+	if !slices.ContainsFunc(tx.Translator().Catalog().Entries(), hasScopes) {
+		saveLeases(tx, subject, rules.Leases{rules.BeforeScopes: {}}, 1)
+	}
+}
+
+// saveLeases keeps at most so many, of those that end last.
+func saveLeases(tx *lead.Tx, subject string, leases rules.Leases, most int) {
+	latestFirst := slices.SortedFunc(maps.Keys(leases), func(a, b uint64) int { return cmp.Or(cmp.Compare(leases[b].Until, leases[a].Until), cmp.Compare(a, b)) })
+	var b []byte
+	for _, key := range latestFirst[:min(len(latestFirst), most)] {
+		lease := leases[key]
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(appendDigest(b, key), lease.Position), lease.Revision), lease.Until)
+	}
+	tx.Put(standingRows, leaseRow+subject, wire.Freeze(b))
 }
 
 func readLeases(v *space.View, subject string) rules.Leases {
@@ -72,7 +99,7 @@ func readLeases(v *space.View, subject string) rules.Leases {
 	v.Decode(standingRows, leaseRow+subject, func(r *wire.Reader) {
 		for r.More() {
 			key := readDigest(r)
-			leases[key] = r.Uint()
+			leases[key] = rules.Lease{Position: r.Uint(), Revision: r.Uint(), Until: r.Uint()}
 		}
 	})
 	return leases
@@ -83,9 +110,16 @@ type tenures struct{ *work }
 
 func (t tenures) Leases() rules.Leases { return readLeases(t.tx.View, t.request.Subject) }
 
-// HadMet is true for a guest, whose own space has been asked the same about the record's move.
-func (t tenures) HadMet(position uint64) bool {
-	return t.isGuest() || t.standing.met != 0 && t.standing.met <= position
+// Met cannot know of a guest, whose own space has been asked about the record's move, nor in a history that a restore has lost.
+func (t tenures) Met() (position, time uint64) {
+	if t.isGuest() || len(t.tx.Epochs()) > 1 && t.restsOnLostHistory() {
+		return 0, 0
+	}
+	position, time = cmp.Or(t.standing.met, t.position()), t.now
+	for change := range t.tx.Log(max(position-1, t.tx.Floor())) {
+		return position, change.Time
+	}
+	return position, time
 }
 
 func (t tenures) TimeOf(key lens.Key, op *lens.Stamp) uint64 {

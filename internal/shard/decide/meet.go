@@ -15,6 +15,8 @@ import (
 type Meeting struct {
 	Space, Subject string
 	Head           uint64
+	// HoldsAll says that it has downloaded the whole space.
+	HoldsAll bool `json:",omitempty"`
 }
 
 // MeetMethod notes a meeting, and reports whether it has. A token may allow any number of empty spaces, so each of those counts against its quota.
@@ -29,6 +31,9 @@ func (d *Decider) noteMeeting(ctx context.Context, shard uint32, m Meeting) (isN
 	}
 	return true, d.config.Leader.DoRegardless(ctx, shard, m.Space, func(tx *lead.Tx) error {
 		Meet(tx, m.Subject, min(m.Head, tx.Head()))
+		if m.HoldsAll {
+			noteWholeBeforeScopes(tx, m.Subject)
+		}
 		return nil
 	})
 }

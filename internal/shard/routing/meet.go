@@ -13,14 +13,14 @@ const (
 	meetingWait, meetingTimeout = time.Second, time.Minute
 )
 
-// Meet has a space note a subject that may write to it, and has read it for the first time, as far as head. That subject's edits
+// Meet has a space note a subject that may write to it, and has read it for the first time. That subject's edits
 // will follow the records that leave later. A failure is no reason to refuse a read, and the subject's next read or edit mends it.
-func (c *Client) Meet(ctx context.Context, name, subject string, head uint64) (isNoted bool) {
+func (c *Client) Meet(ctx context.Context, m decide.Meeting) (isNoted bool) {
 	if c.Revision() == 0 { // a restore may yet bring the space, and records that left it long ago
 		return false
 	}
-	return c.noteReader(ctx, fmt.Sprintf("%q %q", name, subject), func(ctx context.Context) (bool, error) {
-		return Call(ctx, c, name, decide.MeetMethod, decide.Meeting{Space: name, Subject: subject, Head: head})
+	return c.noteReader(ctx, fmt.Sprintf("%q %q", m.Space, m.Subject), func(ctx context.Context) (bool, error) {
+		return Call(ctx, c, m.Space, decide.MeetMethod, m)
 	})
 }
 

@@ -76,16 +76,16 @@ func TestManyEditsAndALostIndexNeedNoDownload(t *testing.T) {
 
 func TestAJobLeavesWithTheFirstEditAfterItsTime(t *testing.T) {
 	r, ana, _ := twoJobs(t)
-	end := time.Now().Add(300 * time.Millisecond)
+	end := r.now().Add(300 * time.Millisecond)
 	r.dispatch(fmt.Sprintf(`update jobs j-ana {"closed_at": %q}`, end.Add(-720*time.Hour).Format(time.RFC3339Nano)))
 	for ana.sync(); ana.ids("jobs") != ""; ana.sync() {
-		if isOverdue := time.Since(end) > time.Minute; isOverdue {
+		if isOverdue := r.now().Sub(end) > time.Minute; isOverdue {
 			t.Fatal("the job has not left")
 		}
 		r.dispatch(fmt.Sprintf(`update jobs j-bo {"title": %q}`, time.Now()))
 		runtime.Gosched()
 	}
-	expect(t, "it stayed until its time", time.Now().After(end.Add(-time.Millisecond)), true)
+	expect(t, "it stayed until its time", r.now().After(end.Add(-time.Millisecond)), true)
 	r.dispatch(`update jobs j-ana {"closed_at": null}`)
 	ana.sync()
 	expect(t, "her remarks, once it is reopened", ana.ids("remarks"), "m-ana")
@@ -350,5 +350,31 @@ func TestAReturnGainsOnConnectionsThatCarryOnlyAPartOfIt(t *testing.T) {
 			ana.take(frames, whole)
 		}
 		expect(t, "jobs", len(strings.Fields(ana.ids("jobs"))), jobs+1)
+	}
+}
+
+func TestANewCopyComesWithAllOfItsUsersNotices(t *testing.T) {
+	for name, meanwhile := range map[string]func(r *rig, tablet *device){
+		"a colleague has synced her tablet": func(r *rig, tablet *device) {
+			r.dispatch(`update jobs j {"crew": null}`)
+			tablet.subject = "bo"
+			tablet.signIn(nil)
+			tablet.sync()
+			tablet.subject = "ana"
+		},
+		"she has changed crew": func(_ *rig, tablet *device) { tablet.sync() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, ana, _ := twoJobs(t)
+			ana.signIn(map[string]any{"crews": []any{"red"}})
+			r.dispatch(`create jobs j {"crew": "red"}`)
+			ana.sync()
+			r.dispatch(`update jobs j {"title": "The office's"}`)
+			expect(t, "her edit", ana.edit(1, `update jobs j {"title": "Hers"}`), "")
+			meanwhile(r, ana)
+			ana.signIn(nil)
+			ana.sync()
+			expect(t, "her jobs, and her notices", fmt.Sprint(ana.ids("jobs"), " ", len(ana.notices)), "j-ana 1")
+		})
 	}
 }

@@ -38,15 +38,17 @@ type download struct {
 	from, mark       uint64
 	// round and roundMark are from and mark for the next round. They are 0 until this one has taken an answer.
 	round, roundMark uint64
-	told             uint64   // the position through which it has been told of erasures
-	paged, logged    lens.Key // the last keys of steps 1 and 3
+	told             uint64 // the position through which it has been told of erasures
+	// notified is the position through which it has had its notices. A new copy may be for another user than the cursor was, so it has had none.
+	notified      uint64
+	paged, logged lens.Key // the last keys of steps 1 and 3
 }
 
 // tokenPrefix starts no token of a whole space.
 const tokenPrefix = "\x80\x00scope"
 
 func (d *download) numbers() []*uint64 {
-	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told, &d.audience}
+	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told, &d.audience, &d.notified}
 }
 
 func (d *download) token(opening uint64) string {
@@ -154,7 +156,7 @@ func (p *planner) begin() {
 	case p.Resume != "" && p.parse(p.Request) && p.audience == audience && p.isKnown(p.from, p.mark) && p.told <= p.position:
 		p.form = asResumed
 	case p.isKnown(p.Cursor, p.Mark):
-		if p.download = (download{cursor: p.Cursor, from: p.Cursor, mark: p.Mark, told: p.Cursor, paged: wire.LastKey}); p.Resume != "" {
+		if p.download = (download{cursor: p.Cursor, from: p.Cursor, mark: p.Mark, told: p.Cursor, notified: p.Cursor, paged: wire.LastKey}); p.Resume != "" {
 			p.form = asKeptCopy
 		}
 	default:
@@ -255,11 +257,11 @@ func (p *planner) chooseChanges(touched map[lens.Key]touch) {
 // chooseConflicted chooses the records with a conflict of the device's that is new, or that it may lose with the record.
 func (p *planner) chooseConflicted(touched map[lens.Key]touch) {
 	a := p.x.authors[p.Author]
-	if a == nil || a.latest <= p.Cursor && !p.hasDrops() {
+	if a == nil || a.latest <= p.notified && !p.hasDrops() {
 		return
 	}
 	for key, since := range a.conflicts {
-		if since > p.Cursor || touched[key].wasHeld {
+		if since > p.notified || touched[key].wasHeld {
 			it := p.itemOf(key)
 			it.hasLeft = !it.isHeld && touched[key].wasHeld
 			p.conflicted = append(p.conflicted, it)

@@ -56,11 +56,17 @@ type rig struct {
 	t     testing.TB
 	trans *lens.Translator
 	seqs  map[string]uint64
-	// days is how far the leader's clock is ahead.
-	days atomic.Int64
+	// ahead is how far the leader's clock is ahead, as a time.Duration.
+	ahead atomic.Int64
 }
 
 func newRig(t testing.TB, store machine.Config) *rig {
+	r := newRigWithNoRules(t, store)
+	r.publish(allRules)
+	return r
+}
+
+func newRigWithNoRules(t testing.TB, store machine.Config) *rig {
 	var files []migration.File
 	for _, text := range migrations {
 		files = append(files, must.Get(migration.Parse("m.yaml", []byte(text))))
@@ -68,17 +74,20 @@ func newRig(t testing.TB, store machine.Config) *rig {
 	_, catalog, err := migration.Plan(schema.NewCatalog(), files)
 	must.Get(0, err)
 	r := &rig{Shard: shardtest.New(t, catalog, shardtest.Config{Store: store}), t: t, trans: must.Get(lens.New(catalog)), seqs: map[string]uint64{}}
-	decide.New(decide.Config{Leader: r.Leader, Now: func() time.Time { return time.Now().AddDate(0, 0, int(r.days.Load())) }})
-	r.publish(allRules)
+	decide.New(decide.Config{Leader: r.Leader, Now: r.now})
 	return r
 }
+
+func (r *rig) now() time.Time { return time.Now().Add(time.Duration(r.ahead.Load())) }
 
 func (r *rig) pool() *scope.Pool { return r.Leading().Store.Scopes() }
 
 func (r *rig) publish(rules string) {
 	entry, changed, err := migration.Rules(r.trans.Catalog(), "rules.yaml", []byte(rules))
 	if must.Get(0, err); changed {
-		entry.Time = time.Now().AddDate(0, 0, int(r.days.Load())).Add(time.Millisecond).UnixMilli()
+		r.ahead.Add(int64(time.Second)) // so that no edit has the same time
+		entry.Time = r.now().UnixMilli()
+		r.ahead.Add(int64(time.Second))
 		r.trans = must.Get(lens.New(must.Get(r.trans.Catalog().Apply(entry))))
 		r.Publish(r.trans.Catalog())
 	}
@@ -193,20 +202,20 @@ func (d *device) pull() query.Pulled {
 			if d.hasFollowed = true; err != nil || page.Forked {
 				d.rig.t.Fatalf("forked: %v, error: %v", page.Forked, err)
 			}
-			d.introduce(&page)
+			d.introduce(&pull, &page)
 			return page
 		}
 	}
 }
 
 // introduce has the space note a reader, as a gateway does.
-func (d *device) introduce(page *query.Pulled) {
+func (d *device) introduce(pull *query.Pull, page *query.Pulled) {
 	ctx, leader := context.Background(), d.rig.Leader
 	if page.IsStranger {
-		must.Get(decide.MeetMethod.Call(ctx, leader, shardtest.ID, decide.Meeting{Space: depot, Subject: d.subject, Head: page.Head}))
+		must.Get(decide.MeetMethod.Call(ctx, leader, shardtest.ID, page.Meeting(pull)))
 	}
 	if page.DueLeases != "" {
-		must.Get(decide.LeaseMethod.Call(ctx, leader, shardtest.ID, decide.Renewal{Space: depot, Subject: d.subject, Keys: []byte(page.DueLeases)}))
+		must.Get(decide.LeaseMethod.Call(ctx, leader, shardtest.ID, page.Renewal(pull)))
 	}
 }
 

@@ -282,7 +282,7 @@ func (s *sender) notices() (all []lens.Effect) {
 			all = append(all, lens.Effect{Record: record, Notices: []lens.Conflict{c}})
 		}
 	}
-	for after := s.Cursor; after < s.noticed; {
+	for after := s.notified; after < s.noticed; {
 		logged, last := notice.Between(s.view, s.Author, after, s.position)
 		for _, e := range logged {
 			tell(e.Record, e.Notices[0])
@@ -293,7 +293,7 @@ func (s *sender) notices() (all []lens.Effect) {
 		it := &s.conflicted[i]
 		record := s.read(it)
 		for _, c := range record.Conflicts {
-			if isNew := c.Since() > s.Cursor; it.hasLeft || isNew && (!it.isHeld || s.HidesConflict(&c)) {
+			if isNew := c.Since() > s.notified; it.hasLeft || isNew && (!it.isHeld || s.HidesConflict(&c)) {
 				tell(lens.Address{Key: it.Key, Home: record.Home}, c.Notice(false))
 			}
 		}

@@ -3,9 +3,11 @@ package scope_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -76,12 +78,75 @@ func TestLateWorkOnWhatSheHasHeldIsApplied(t *testing.T) {
 }
 
 func TestANewcomerHasNotHeldWhatHerCrewOnceHad(t *testing.T) {
+	for _, wasInTheDepot := range []bool{false, true} {
+		r, _, _ := twoJobs(t)
+		cleo := r.device("cleo", nil)
+		if wasInTheDepot {
+			cleo.sync()
+		}
+		r.dispatch(`create jobs j {"crew": "red"}`)
+		r.dispatch(`update jobs j {"crew": "blue"}`)
+		cleo.signIn(map[string]any{"crews": []any{"red"}})
+		cleo.sync()
+		expect(t, "refused", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), true)
+	}
+}
+
+func TestANewcomerHasNotHeldWhatOnlyFormerScopesGave(t *testing.T) {
 	r, _, _ := twoJobs(t)
+	r.publish("{version: 1, scopes: [{collection: jobs, match: all}]}")
+	r.publish(allRules)
+	cleo := r.device("cleo", nil)
+	cleo.sync()
+	r.publish(byAssignee)
+	expect(t, "refused", cleo.isTrespassing(`update jobs j-ana {"notes": "Done"}`), true)
+}
+
+// A release that gave no leases has still met her.
+func TestHerPresentTokenCountsUnderFormerScopesIfSheHasNoLeases(t *testing.T) {
+	r, _, _ := twoJobs(t)
+	r.Do(depot, func(tx *lead.Tx) { decide.Meet(tx, "cleo", tx.Head()) })
 	r.dispatch(`create jobs j {"crew": "red"}`)
-	r.dispatch(`update jobs j {"crew": "blue"}`)
+	r.publish(byAssignee)
 	cleo := r.device("cleo", map[string]any{"crews": []any{"red"}})
 	cleo.sync()
-	expect(t, "refused", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), true)
+	expect(t, "refused", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), false)
+}
+
+// The backup was taken before she came, and the handover has returned ahead of her edit.
+func TestARestoreThatHasForgottenHerStillTakesHerWork(t *testing.T) {
+	r, _, _ := twoJobs(t)
+	r.dispatch(`create jobs j {"assignee": "cleo"}`)
+	ops := r.ops(1, r.head(), `update jobs j {"notes": "Done"}`)
+	r.dispatch(`update jobs j {"assignee": "bo"}`)
+	r.NewEpoch()
+	cleo := r.device("cleo", nil)
+	send := func() string {
+		return r.send(decide.Caller{Subject: "cleo", Author: cleo.Author, Claims: cleo.claims}, 1, ops)[0].Reason
+	}
+	expect(t, "her job", send(), "")
+	ops[0].ID = "j-bo"
+	expect(t, "another's", strings.Contains(send(), "not known to have held"), true)
+}
+
+func TestAnEditToAChildIsHeldWhileItsParentIsUnclear(t *testing.T) {
+	r, ana, _ := twoJobs(t)
+	r.migrate(`{version: 3, steps: [{create: photos, fields: {url: string, job: {type: ref, to: jobs, on_delete: cascade}, invoice: {type: ref, to: invoices, on_delete: cascade}}}]}`)
+	r.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 3, r.ops(3, r.head(), `create photos p {"job": "j-ana"}`))
+	ana.sync()
+	expect(t, "held", strings.HasPrefix(ana.edit(3, `update photos p {"url": "a.jpg"}`), "rule scope cannot judge"), true)
+}
+
+func TestWorkOnTheWholeSpaceOutlastsTheFirstScopes(t *testing.T) {
+	r := newRigWithNoRules(t, machine.Config{})
+	r.dispatch(`create jobs before {"assignee": "bo"}`)
+	ana := r.device("ana", nil)
+	ana.hasHadAll()
+	r.publish(allRules)
+	r.dispatch(`create jobs after {"assignee": "bo"}`)
+	ana.sync()
+	expect(t, "a job that she had", ana.isTrespassing(`update jobs before {"notes": "Done"}`), false)
+	expect(t, "a later one", ana.isTrespassing(`update jobs after {"notes": "Done"}`), true)
 }
 
 func TestALeaseDoesNotCoverWhatHerFormerCrewIsGivenAfterIt(t *testing.T) {
@@ -90,7 +155,7 @@ func TestALeaseDoesNotCoverWhatHerFormerCrewIsGivenAfterIt(t *testing.T) {
 	cleo := r.device("cleo", map[string]any{"crews": []any{"red"}})
 	cleo.sync()
 	cleo.signIn(nil)
-	r.days.Add(2)
+	r.ahead.Add(int64(48 * time.Hour))
 	r.dispatch(`create jobs after {"crew": "red"}`)
 	cleo.sync()
 	expect(t, "the job that she had", cleo.isTrespassing(`update jobs before {"notes": "Done"}`), false)
@@ -100,7 +165,7 @@ func TestALeaseDoesNotCoverWhatHerFormerCrewIsGivenAfterIt(t *testing.T) {
 func TestFormerScopesDoNotCoverWhatCameAfterThem(t *testing.T) {
 	r, _, bo := twoJobs(t)
 	r.publish("{version: 1, scopes: [{collection: jobs, match: [{record: notes, token: auth.sub}]}]}")
-	r.days.Add(2)
+	r.ahead.Add(int64(48 * time.Hour))
 	r.dispatch(`create jobs after {"assignee": "bo"}`)
 	bo.sync()
 	expect(t, "the job that he had", bo.isTrespassing(`update jobs j-bo {"title": "Done"}`), false)

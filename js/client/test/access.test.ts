@@ -207,9 +207,9 @@ test.each(["ana", "bo"])(
   },
 );
 
-test("the only user gets back in offline, since she has not signed out", async () => {
+test("after a setToken that fails, a launch whose token fails too shows none of her records", async () => {
   const { db, inspections } = await afterAFailedSetToken();
-  expect([db.user, inspections.count()]).toEqual(["ana", 2]);
+  expect([db.user, inspections.get("a")]).toEqual(["", undefined]);
 });
 
 test("after a setToken that fails, a launch with an empty token shows none of her records", async () => {

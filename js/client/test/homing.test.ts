@@ -6,21 +6,24 @@ import { Route } from "../src/sync/route.js";
 import { launch, SPACE } from "./support/device.js";
 import { close, pass, scripted } from "./support/script.js";
 
-/** Launches again a device that has been steered from its own node, `a`, to `z`. */
-async function relaunched(changed = {}) {
+/** Returns a device that has been steered from its own node, `a`, to `z`, and has just lost its connection there. */
+async function steered() {
   const server = scripted();
   const options = { ...server.options, url: "http://a", home: SPACE, storage: memory() };
-  const { db } = await launch(1, options);
+  const device = await launch(1, options);
   await (await server.accept()).say(close("moved", { url: "http://z" }));
-  await (await server.accept()).welcome();
-  await db.close();
+  const line = await server.accept();
+  await line.welcome();
+  await line.level(0);
   const before = server.lines.length;
   const dialled = () => server.lines.slice(before).map((line) => new URL(line.url).host);
-  return { server, options, dialled, ...(await launch(1, { ...options, ...changed })) };
+  await line.emit("close");
+  while (dialled().length === 0) await pass(1);
+  return { server, options, dialled, ...device };
 }
 
-test("a device goes first to its node after a relaunch and after each drop, and offers to move on", async () => {
-  const { server, dialled } = await relaunched();
+test("a device goes first to its node after each drop, and offers to move on", async () => {
+  const { server, dialled } = await steered();
   for (let drops = 0; drops < 5; drops++) {
     const line = await server.accept();
     await line.welcome();
@@ -31,8 +34,26 @@ test("a device goes first to its node after a relaunch and after each drop, and 
   expect(dialled().slice(0, 5).join("")).toBe("zzzzz");
 });
 
+test("a node that the app does not name is not dialled after a relaunch", async () => {
+  const { server, db, options, dialled } = await steered();
+  await (await server.accept()).welcome();
+  await db.close();
+  await launch(1, options);
+  await pass();
+  expect(dialled().join("")).toBe("za");
+});
+
+test("such a node is sent nothing once the device has slept, even if it has been dialled", async () => {
+  const { server, dialled } = await steered();
+  const line = server.lines.at(-1)!;
+  vi.setSystemTime(Date.now() + 180_000);
+  await line.emit("open");
+  await pass();
+  expect([line.closed, line.hello, dialled().join("")]).toEqual([true, undefined, "za"]);
+});
+
 test("a silent node costs half a second, once", async () => {
-  const { server, db, options, dialled } = await relaunched();
+  const { server, db, options, dialled } = await steered();
   await pass(500);
   await server.lines.at(-1)!.emit("open");
   await server.lines.at(-1)!.welcome();
@@ -42,8 +63,8 @@ test("a silent node costs half a second, once", async () => {
   expect(dialled().join("")).toBe("zaa");
 });
 
-test("a node that cannot be reached costs no time, and is still remembered after an outage", async () => {
-  const { server, dialled } = await relaunched();
+test("a node that cannot be reached costs no time, and is still remembered after a short outage", async () => {
+  const { server, dialled } = await steered();
   await pass();
   await server.lines.at(-1)!.emit("close");
   expect(dialled().join("")).toBe("za");
@@ -55,7 +76,7 @@ test("a node that cannot be reached costs no time, and is still remembered after
 test.each(["restored", "different_cluster", "needs_auth", "upgrade_required"])(
   "a remembered node is not believed when it says %s",
   async (cause) => {
-    const { server, db, dialled } = await relaunched();
+    const { server, db, dialled } = await steered();
     await (await server.accept()).say(close(cause, { epoch: 7 }));
     expect([db.status, dialled().join("")]).toEqual(["connecting", "za"]);
     expect((await server.accept()).hello.epoch).toBe(1);
@@ -63,14 +84,14 @@ test.each(["restored", "different_cluster", "needs_auth", "upgrade_required"])(
 );
 
 test("a node that keeps hanging up is given up", async () => {
-  const { server, dialled } = await relaunched();
+  const { server, dialled } = await steered();
   for (let drops = 0; drops < 3; drops++) await (await server.accept()).emit("close");
   await server.accept();
   expect(dialled().join("")).toBe("zzza");
 });
 
 test("a connected device comes in by its own URL again within about an hour, once that opens", async () => {
-  const { server, db, dialled } = await relaunched();
+  const { server, db, dialled } = await steered();
   const line = await server.accept();
   await line.welcome();
   await line.level(0);
@@ -88,39 +109,19 @@ test("a connected device comes in by its own URL again within about an hour, onc
   expect([line.closed, server.lines.at(-1)!.closed, dialled().at(-1)]).toEqual([true, false, "a"]);
 });
 
-test("an overdue node serves one launch, even if it moves the device on", async () => {
-  const { server, db, options, dialled } = await relaunched();
-  const line = await server.accept();
-  vi.setSystemTime(Date.now() + 7_200_000);
-  await line.welcome();
-  await line.say(close("moved", { url: "http://y" }));
-  await (await server.accept()).welcome();
-  await db.close();
-  await launch(1, options);
-  await pass();
-  expect(dialled().join("")).toBe("zya");
+test.each([
+  [["http://a", "http://z"], SPACE, true],
+  [["http://a", "http://b", "http://z"], SPACE, false],
+  [["http://a", "http://z"], "north:other", false],
+])("a launch with %o and the home %s recalls one of the app's own nodes: %s", (urls, home, is) => {
+  const [moved, later] = [new Route(["http://z", "http://a"], SPACE), new Route(urls, home)];
+  moved.next({ cause: "moved", reason: "", url: "http://z" }, true);
+  later.recall(moved.kept);
+  expect(later.isRecalled).toBe(is);
 });
 
-test.each([{ url: "http://b" }, { home: "north:other" }])(
-  "the node is forgotten once the app has %o",
-  async (changed) => {
-    const { server, dialled } = await relaunched(changed);
-    await server.accept();
-    expect(dialled()).not.toContain("z");
-  },
-);
-
-test.each([
-  ["https://z", 30, "https://z"],
-  ["https://z", 31, "https://a"],
-  ["http://z", 0, "https://a"],
-])("a device with TLS that kept %s %i days ago goes to %s", (url, days, first) => {
-  const [moved, later] = [0, 1].map(() => new Route(["https://a"], SPACE));
-  const clock = vi.spyOn(Date, "now").mockReturnValue(0);
-  moved.next({ cause: "moved", reason: "", url: "https://z" }, true);
-  const [app, leaseEnd] = moved.kept!;
-  clock.mockReturnValue(days * 86_400_000);
-  later.recall([app, leaseEnd, url]);
-  clock.mockRestore();
-  expect(later.url).toBe(first);
+test("the note that release 0.4 kept of another node is ignored", () => {
+  const route = new Route(["http://a"], SPACE);
+  route.recall([`http://a ${SPACE}`, Date.now(), "http://z"]);
+  expect(route.url).toBe("http://a");
 });

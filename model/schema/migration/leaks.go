@@ -63,9 +63,11 @@ func (c *scopeCompiler) checkVerdicts(n *node, r *schema.Rule, hidden []schema.S
 	if probed == nil || slices.ContainsFunc(r.Inputs, func(in schema.RuleInput) bool { return in.From == schema.FromToken }) {
 		return
 	}
-	isOwnValue := slices.Equal(r.On, []schema.Action{schema.OnCreate}) && probed.From != schema.FromParent
+	isOwnValue := slices.Equal(r.On, []schema.Action{schema.OnCreate}) && !slices.ContainsFunc(r.Inputs, func(in schema.RuleInput) bool {
+		return in.From == schema.FromParent && slices.Contains(hidden, in.Slot)
+	})
 	if !isOwnValue {
-		n.fail("hide the other fields that it reads too, or write an `allow` rule that passes or refuses those users by their claims alone",
+		n.fail("write an `allow` rule that passes or refuses those users by their claims alone",
 			"rule %s compares the hidden %s with what a user writes, so its verdicts would give that away", r.Name, c.catalog.FullPathOf(c.version, probed.Slot))
 	}
 }

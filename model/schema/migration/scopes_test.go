@@ -58,7 +58,7 @@ func TestAFileThatIsUnclearOrGivesAwayWhatItHidesIsRefusedWithItsLine(t *testing
 	var files []migration.File
 	for _, text := range []string{
 		`{version: 1, steps: [
-		  {create: jobs, fields: {rate: int, hours: int, discount: int, customer: string}}, {create: assets, fields: {area: string}},
+		  {create: jobs, fields: {rate: int, hours: int, discount: int, customer: string, parts: {type: list, of: {cost: int}}}}, {create: assets, fields: {area: string}},
 		  {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}, asset: {type: ref, to: assets, on_delete: cascade}, url: string}}]}`,
 		`{version: 2, steps: [{add: jobs.total, type: int, from: rate * hours}, {extract: jobs, key: customer, into: customers, reference: customer_id}]}`,
 		`{version: 3, steps: [{alter: jobs.customer_id, on_delete: cascade}]}`,
@@ -85,6 +85,8 @@ func TestAFileThatIsUnclearOrGivesAwayWhatItHidesIsRefusedWithItsLine(t *testing
 		{all + "hide:\n- {collection: jobs, fields: [total]}\n- {collection: jobs, fields: [rate], unless: auth.role == 'clerk'}", 6, "starts from"},
 		{hidesRate + "- {name: cap, collection: jobs, valid: discount <= rate}", 8, "rule cap compares the hidden jobs.rate"},
 		{hidesRate + "- {name: cap, collection: jobs, valid: total <= 1000}", 8, "rule cap compares the hidden jobs.total"},
+		{all + "hide:\n- {collection: jobs, fields: [rate]}\n- {collection: jobs.parts, fields: [cost]}\nrules:\n" +
+			"- {name: cap, collection: jobs.parts, on: create, allow: after.cost <= parent.rate}", 9, "rule cap compares the hidden jobs.rate"},
 		{hidesRate + "- {name: sane, collection: jobs, valid: rate >= 0 && discount >= 0}", 0, ""},
 	} {
 		_, _, err := migration.Rules(catalog, "rules.yaml", []byte("version: 3\n"+c.text))

@@ -73,7 +73,7 @@ export class Conflicts {
       const isOwn =
         !rows.get(READERS, row.space)?.isScope ||
         [row.lost, row.won].some(({ stamp }) => stamp.subject === this.user);
-      return isThere && isOwn && !isHidden(rows, row) && !this.isBeingSettled(row);
+      return isThere && isOwn && !row.staged && !isHidden(rows, row) && !this.isBeingSettled(row);
     });
     // A notice stands in for a conflict only while the device has no record with it.
     const withRecords = new Set(

@@ -77,7 +77,7 @@ export class FileService implements Files {
   }
 
   add(file: Blob | Uint8Array, { type = (file as Blob)?.type ?? "" } = {}): Promise<string> {
-    return this.copies.add(file, type, this.host.credentials.author);
+    return this.copies.add(file, type, this.host.credentials.user);
   }
 
   async get(ref: string, options?: FetchOptions): Promise<Blob> {

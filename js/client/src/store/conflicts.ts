@@ -12,6 +12,7 @@ import {
   HIDDEN_CONFLICTS,
   nameOfAddress,
   REJECTED,
+  SPACES,
   type StoredConflict,
 } from "./layout.js";
 import { dismiss } from "./queue.js";
@@ -20,8 +21,29 @@ import type { Transaction } from "./rows.js";
 /** How many conflicts the app can hide, before the first of those that are still open shows again. */
 const MAX_HIDDEN = 10_000;
 
-const rowKey = (space: string, record: Key, id: ConflictId) =>
-  JSON.stringify([space, nameOfKey(record), nameOfConflict(id)]);
+/** Begins the key of a conflict that is staged with a download. */
+const STAGED = "staged ";
+
+const isStaging = (rows: Readable, space: string) => rows.get(SPACES, space)?.download?.isApart;
+
+const rowKey = (space: string, record: Key, id: ConflictId, isStaged?: boolean) =>
+  (isStaged ? STAGED : "") + JSON.stringify([space, nameOfKey(record), nameOfConflict(id)]);
+
+/** Gives a download its own copy of a space's conflicts, which it changes unseen. */
+export function stageConflicts(tx: Transaction, space: string): void {
+  for (const [key, row] of [...tx.all(CONFLICTS)])
+    if (row.space === space && !row.notice)
+      tx.put(CONFLICTS, STAGED + key, { ...row, staged: true });
+}
+
+/** Drops a download's conflicts, or has them take the place of those on show. */
+export function endStagedConflicts(tx: Transaction, space: string, installs: boolean): void {
+  if (!isStaging(tx, space)) return;
+  const rows = [...tx.all(CONFLICTS)].filter(([, row]) => row.space === space && !row.notice);
+  for (const [key, { staged }] of rows) if (staged || installs) tx.delete(CONFLICTS, key);
+  for (const [key, { staged, ...row }] of installs ? rows : [])
+    if (staged) tx.put(CONFLICTS, key.slice(STAGED.length), row);
+}
 
 /** Names a conflict in the same way wherever its record goes. */
 export const lastingName = (conflict: StoredConflict) =>
@@ -53,7 +75,11 @@ export function openConflicts(
   for (const conflict of conflicts) {
     if (!madeSide(tx, conflict.lost) && !madeSide(tx, conflict.won)) continue;
     const row = { ...decodedConflict(conflict), space, table, id, home: home || space };
-    tx.put(CONFLICTS, rowKey(space, row, idOfConflict(conflict)), row);
+    const staged = isStaging(tx, space);
+    tx.put(CONFLICTS, rowKey(space, row, idOfConflict(conflict), staged), {
+      ...row,
+      ...(staged && { staged }),
+    });
   }
 }
 
@@ -65,9 +91,10 @@ export function closeConflict(
   id: ConflictId,
   { hasMoved, tellsLoser }: { hasMoved: boolean; tellsLoser: boolean },
 ): void {
-  const row = tx.get(CONFLICTS, rowKey(space, record, id));
+  const key = rowKey(space, record, id, isStaging(tx, space));
+  const row = tx.get(CONFLICTS, key);
   if (!row) return;
-  tx.delete(CONFLICTS, rowKey(space, record, id));
+  tx.delete(CONFLICTS, key);
   if (hasMoved && !(tellsLoser && madeSide(tx, row.lost))) endNotice(tx, row);
 }
 
@@ -101,14 +128,21 @@ export function endNotice(tx: Transaction, conflict: StoredConflict): void {
   hideConflict(tx, conflict, endedName(conflict));
 }
 
-/** Drops the conflicts of some of a space's records, or else all that it has given, with its notices. */
+/** Drops the conflicts of some of a space's records. */
 export function dropConflicts(
   tx: Transaction,
   space: string,
-  isOf?: (record: Key) => boolean,
+  isOf: (record: Key) => boolean,
 ): void {
+  const staged = isStaging(tx, space);
   for (const [key, row] of tx.all(CONFLICTS))
-    if (row.space === space && (!isOf || (!row.notice && isOf(row)))) tx.delete(CONFLICTS, key);
+    if (row.space === space && !row.notice && row.staged === staged && isOf(row))
+      tx.delete(CONFLICTS, key);
+}
+
+/** Drops all that a space has given, with its notices. */
+export function dropAllConflicts(tx: Transaction, space: string): void {
+  for (const [key, row] of tx.all(CONFLICTS)) if (row.space === space) tx.delete(CONFLICTS, key);
 }
 
 /** Hides a conflict on this device, even if a move or a download brings it again. */

@@ -1,9 +1,9 @@
 // The device's copies of spaces: starting one, giving one up, and starting again.
 
 import { START, type Cursor, type Key, type Op } from "../lens/index.js";
-import { dropConflicts } from "./conflicts.js";
-import { addToHistory, appliedEdits } from "./history.js";
-import { chunks, cursorOf, DAMAGED, FORMER, history, noteErasure } from "./layout.js";
+import { dropAllConflicts, endStagedConflicts } from "./conflicts.js";
+import { addToHistory, appliedEdits, takeHistoryOf } from "./history.js";
+import { chunks, cursorOf, DAMAGED, FORMER, noteErasure } from "./layout.js";
 import { QUEUE, READERS, SPACES, UNKNOWN_EPOCH, type WrittenEdit } from "./layout.js";
 import { forgetArrivals } from "./places.js";
 import { dropApplied, isPending } from "./queue.js";
@@ -13,20 +13,24 @@ export function keep(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0, epoch: 0 });
 }
 
-/** Frees the server's records. Pending and rejected edits stay. */
-export function forget(tx: Transaction, space: string): void {
+/** Frees the server's records. Pending and rejected edits stay, and so do the applied edits of any users that it `spares`. */
+export function forget(tx: Transaction, space: string, spares?: (user: string) => boolean): void {
   if (tx.before.all(chunks(space)).size > 0) noteErasure(tx);
   const cursor = cursorOf(tx, space);
   const time = tx.get(SPACES, space)?.time;
   const last = [...tx.all(QUEUE)].findLast(([, edit]) => edit.space === space && isPending(edit));
   if (cursor && last) tx.put(QUEUE, last[0], { ...last[1], read: { cursor, time } });
   tx.records.clear(space);
-  tx.clear(history(space));
+  const spared = takeHistoryOf(tx, space).filter(([, { user }]) => spares?.(user));
   for (const bucket of [SPACES, DAMAGED, FORMER, READERS]) tx.delete(bucket, space);
-  dropConflicts(tx, space);
+  dropAllConflicts(tx, space);
   const isKept = (key: Key) => [...tx.all(SPACES)].some(([other]) => tx.records.peek(other, key));
   forgetArrivals(tx, space, isKept);
-  addToHistory(tx, dropApplied(tx));
+  const applied = [...dropApplied(tx)].filter(
+    ([, edit]) => edit.space !== space || spares?.(edit.user),
+  );
+  if ([...spared, ...applied].some(([, edit]) => edit.space === space)) keep(tx, space);
+  addToHistory(tx, [...spared, ...applied]);
 }
 
 /** Forgets a space for the app. A stub of its last applied edit stays, so that the app is told if a restore loses that. */
@@ -55,6 +59,7 @@ export function discardPages(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)?.download) return;
   const { download: _, ...copy } = tx.get(SPACES, space)!;
   tx.records.discard(space);
+  endStagedConflicts(tx, space, false);
   tx.put(SPACES, space, copy);
 }
 
@@ -62,6 +67,7 @@ export function discardPages(tx: Transaction, space: string): void {
 export function rewind(tx: Transaction, space: string): void {
   const { cursor, epoch } = tx.get(SPACES, space)!;
   tx.records.discard(space);
+  endStagedConflicts(tx, space, false);
   tx.put(SPACES, space, { cursor, epoch, refetch: true });
 }
 

@@ -6,6 +6,7 @@ import type { Snapshot } from "../wire/frames.js";
 import { cover, decodePage, spanOf, spansOver, unpackPage } from "../wire/pages.js";
 import type { KeyedRecord, Page, Range } from "../wire/pages.js";
 import type { Chunk } from "./chunk.js";
+import { endStagedConflicts, stageConflicts } from "./conflicts.js";
 import { discardPages, rewind } from "./copies.js";
 import {
   DAMAGED,
@@ -15,10 +16,12 @@ import {
   numbered,
   pieces,
   QUEUE,
+  READERS,
   SPACES,
   type Download,
 } from "./layout.js";
 import { forgetFormerArrivals } from "./places.js";
+import { mayRead } from "./readers.js";
 import type { Transaction } from "./rows.js";
 
 const downloadOf = (tx: Transaction, space: string) => tx.get(SPACES, space)!.download!;
@@ -28,10 +31,17 @@ export function updateDownload(tx: Transaction, space: string, change: Partial<D
   tx.put(SPACES, space, { ...copy, download: { ...copy.download!, ...change } });
 }
 
-export function beginDownload(tx: Transaction, { space, keep, total }: Snapshot): void {
+export function beginDownload(
+  tx: Transaction,
+  { space, keep, total }: Snapshot,
+  user: string,
+): void {
   discardPages(tx, space);
   tx.records.begin(space, keep);
   updateDownload(tx, space, { resume: "", received: 0, total, spans: [], contested: "" });
+  if (!tx.get(READERS, space) || mayRead(tx, space, user)) return;
+  stageConflicts(tx, space);
+  updateDownload(tx, space, { isApart: true });
 }
 
 /** Returns the page once it is whole. It throws if the page is damaged, so that the device asks for it again, of any node. */
@@ -124,6 +134,7 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
     return false;
   }
   tx.records.install(space);
+  endStagedConflicts(tx, space, true);
   if (erased) {
     tx.records.rewrite(space, false);
     noteErasure(tx);

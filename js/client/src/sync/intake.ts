@@ -138,7 +138,7 @@ export class Intake {
     const { tx } = this;
     const { space } = step;
     keep(tx, space);
-    if (step.first) beginDownload(tx, step);
+    if (step.first) beginDownload(tx, step, this.by.user);
     else if (tx.get(SPACES, space)!.download?.resume !== resume)
       throw new ProtocolError(`a step of ${space} does not follow those that the device holds`);
     if (step.pageBytes > 0) this.page(step);

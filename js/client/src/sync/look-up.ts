@@ -9,7 +9,7 @@ const PATIENCE_MS = 10_000;
 
 /** Asks each node at most once. The record is named by its space, collection and id. */
 export async function lookUp(
-  { urls, fetch = globalThis.fetch, version, token }: Caller,
+  { urls, fetch = globalThis.fetch, version, cluster, token }: Caller,
   record: readonly string[],
   fingerprint: string,
 ): Promise<object | undefined> {
@@ -19,7 +19,7 @@ export async function lookUp(
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(), PATIENCE_MS);
     const answer = await fetch(urlOf(url) + path, { method: "GET", headers, signal: late.signal })
-      .then(read)
+      .then((response) => read(response, cluster))
       .catch(() => {});
     clearTimeout(timer);
     if (!answer || answer.status >= 500 || answer.status === 429) continue;

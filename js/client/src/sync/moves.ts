@@ -16,7 +16,7 @@ export interface Mover extends Caller {
 
 /** Asks one node after another, until one moves the record or refuses to. It is named by its space, collection and id. */
 export async function askToMove(
-  { urls, fetch = globalThis.fetch, version, token, synced }: Mover,
+  { urls, fetch = globalThis.fetch, version, cluster, token, synced }: Mover,
   record: readonly string[],
   body: { to: string; cutOff?: boolean },
 ): Promise<void> {
@@ -29,7 +29,7 @@ export async function askToMove(
     const timer = setTimeout(() => late.abort(), (i + 1) * PATIENCE_MS);
     const request = { method: "POST", headers, body: JSON.stringify(body), signal: late.signal };
     const answer = await fetch(url + key, request)
-      .then(read)
+      .then((response) => read(response, cluster))
       .catch(() => {});
     clearTimeout(timer);
     if (answer && answer.status < 500 && answer.status !== 429) {

@@ -1,0 +1,13 @@
+# A Go tablet went back to the signed-out user at a relaunch
+
+**Found by** an independent test of the guides, by a model.
+
+**How it showed.** Sue signed out, and the tablet was handed to Ana. The next launch showed Sue's prices, and Ana's edit was later sent as Sue's.
+
+**Cause.** Neither `SignOut` nor `SetUser` was stored, and a launch with no `Config.User` was the first user again.
+
+**Fix.** The identity stores who holds the device. A launch that names nobody is hers, or signed out, and connects only with a token for her subject.
+
+**Test.** `TestALaunchThatNamesNoUserIsThatOfWhoeverWasLastHandedTheDevice` in `client`.
+
+**Cost.** An app that signs out and relaunches must call `SetUser` or give `Config.User`.
