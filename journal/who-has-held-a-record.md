@@ -32,8 +32,10 @@ An independent test of that version, on real nodes, found it both too wide and t
 | To adopt scopes refused the work that was pending on whole copies | A space notes a whole download as it meets its subject, in the same commit. For a subject of 0.4, the log shows that she came before the scopes |
 | With no leases, as after the upgrade or a move, narrowed scopes refused work under an unchanged token | The present token stands for the time before the first lease |
 | A restore forgot that it had met her, and held her confirmed edit | An edit from a lost history is judged by her token and the record's history alone |
+| A restore lost her lease or her assignment, or release 0.4 never gave a lease, and she has changed crew | Such work is taken on trust for seven days |
 
-To waive the guard for every edit that says it is from a lost history would bring back all confirmed work. But a changed app can say that of any edit.
+That last is a real trade. Nothing that the server has can tell such an edit from one that a changed app has made up, so it must either hold confirmed work or believe both. To hold it was tried first, and was judged the worse: it takes no ill will.
+For that week a changed app can do what it always could under 0.4, in the log and under its user's name. A space gives every new subject with a part a row as it meets her, so that no newcomer passes for one from 0.4.
 
 ## What it costs
 
@@ -43,8 +45,7 @@ One commit a day for each subject in each space with scopes, for which the downl
 
 The edit is then refused and kept, and an admin can apply it.
 
-- Her token has changed, and her last download under the old one was from a node of 0.4, or has been lost in a restore.
-- A restore has lost the edit that gave her the record, and no device sends that again.
+- The week of trust is over, and the proof was lost in a restore or never made by release 0.4.
 - The scopes have changed more than eight times since, or an amendment has changed what the record's history reads as.
 - The record has moved to another space, and her token has changed too. Leases are not carried with a move.
 - The record's history has expired.

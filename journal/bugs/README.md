@@ -1750,3 +1750,18 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After an unsafe recovery, late edits were rejected as `overtaken` by nothing](late-edits-are-overtaken-by-their-own-receipts.md)
 - [After a restore, a job that had been kept was deleted again](restore-deletes-a-job-that-was-kept.md)
 - [A restore lost the edits of a device that had left their space, and nobody was told](restore-loses-the-edits-of-a-space-that-was-left.md)
+- [An erased photo stayed on the tablet that took it](erased-photo-stays-on-the-tablet.md)
+- [The next user saw the last one's records if his token failed](failed-token-shows-the-last-user.md)
+- [A removed price was served beside a formula that was hidden from some, and a new item could search for one](first-fix-of-hiding-left-two-ways-round.md)
+- [The first guard against changing others' records refused honest work, and let newcomers in](first-guard-of-tenure-was-wrong-both-ways.md)
+- [One user's move, retry or file became the next user's](go-calls-outlive-their-user.md)
+- [A Go tablet went back to the signed-out user at a relaunch](go-launch-forgets-a-change-of-user.md)
+- [Go's sign-out did not count the edits that wait for access](go-sign-out-misses-edits-that-wait-for-access.md)
+- [A look-up answered from a different cluster](look-up-answers-from-another-cluster.md)
+- [A new copy of a part came without its user's notices](new-copy-lacks-its-users-notices.md)
+- [A token with a part fetched the file of a job that was not hers](part-fetches-any-file-by-its-hash.md)
+- [A device sent its token and its backlog to whoever answered at a remembered node's name](remembered-node-is-trusted-unproven.md)
+- [A sign-out dropped a colleague's edits, which a restore then needed](sign-out-drops-a-colleagues-history.md)
+- [A sign-out left a half-downloaded space in the tablet's file](sign-out-leaves-a-half-download.md)
+- [An unfinished download showed a withheld conflict to the last user](unfinished-download-changes-anothers-conflicts.md)
+- [An upload waited for another user's edit](upload-waits-for-another-users-edit.md)

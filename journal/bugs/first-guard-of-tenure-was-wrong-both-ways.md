@@ -10,4 +10,4 @@
 
 **Test.** `tenure_test.go` in `internal/shard/scope`.
 
-**Cost.** A space stores one more small row for each subject that downloads it.
+**Cost.** A space stores one more small row for each subject that downloads it. For a week after a restore or the upgrade, a changed app can pass this guard.

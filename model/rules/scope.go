@@ -229,6 +229,12 @@ func (s *Scopes) goesWith(table, above schema.Slot) bool {
 	return ok && (link.Table == above || s.goesWith(link.Table, above))
 }
 
+// HasLookUp reports whether any token with a part may look up some records of a stored table.
+func (s *Scopes) HasLookUp(table schema.Slot) bool {
+	tb := s.tables[table]
+	return tb != nil && (slices.ContainsFunc(tb.scopes, func(sc *scope) bool { return sc.LookUp }) || tb.scopes == nil && s.HasLookUp(tb.parent.Table))
+}
+
 // HasChildren reports whether any records take their labels from those of a stored table.
 func (s *Scopes) HasChildren(table schema.Slot) bool {
 	return s.tables[table] != nil && len(s.tables[table].children) > 0

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"encoding/json"
-	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -30,6 +29,9 @@ type Leases map[uint64]Lease
 
 // The keys of the leases for a token that holds all of a space, while the rules have scopes and before they have had any.
 const WholeSpace, BeforeScopes uint64 = 0, 2
+
+// BeforeLeases is the key of the lease for whatever a release that gave none has sent her. It has the position at which that ended.
+const BeforeLeases uint64 = 4
 
 // LeaseKeys returns those of the token's labels.
 func (a *Audience) LeaseKeys() (keys []uint64) {
@@ -83,6 +85,8 @@ type Tenures interface {
 	Leases() Leases
 	// Met returns the first position after the space met her, and a time by which it had. Both are 0 if the space cannot know when she came.
 	Met() (position, time uint64)
+	// Untraced returns 0, or a position through which she may have been sent any record with no trace, whose work on that is still expected.
+	Untraced() uint64
 	// TimeOf returns when the server applied an op to a record, or an earlier time.
 	TimeOf(record lens.Key, op *lens.Stamp) uint64
 }
@@ -150,8 +154,8 @@ type past struct {
 // leaseOf returns that of a label, which her present token may have. For a time in which she had no leases, that token is all there is to go by.
 func (p *past) leaseOf(key uint64, isPresent, isFormer bool) Lease {
 	lease, isGiven := p.leases[key]
-	cameBeforeLeases := slices.ContainsFunc(slices.Collect(maps.Values(p.leases)), func(l Lease) bool { return l.Revision == 0 })
-	if isUnknown := p.met == 0 || len(p.leases) == 0 || isFormer && cameBeforeLeases; isPresent && (isGiven || isUnknown) {
+	_, cameBeforeLeases := p.leases[BeforeLeases]
+	if isUnknown := p.met == 0 || len(p.leases) == 0 || cameBeforeLeases && (isFormer || len(p.leases) == 1); isPresent && (isGiven || isUnknown) {
 		lease.Until = math.MaxUint64
 	}
 	if p.met == 0 {
@@ -171,7 +175,7 @@ func (p *past) precedes(lease Lease, e *schema.Entry) bool {
 func (g *Guard) hasHeld(key lens.Key) bool {
 	p := past{leases: g.Tenures.Leases()}
 	p.met, p.metBy = g.Tenures.Met()
-	return g.hasHeldAll(&p, key) || g.hasHeldUnder(&p, formerScopes{Scopes: g.scopes}, key) ||
+	return g.Record(key).CreatedAt() <= g.Tenures.Untraced() || g.hasHeldAll(&p, key) || g.hasHeldUnder(&p, formerScopes{Scopes: g.scopes}, key) ||
 		slices.ContainsFunc(g.scopes.formers(), func(f formerScopes) bool { return g.hasHeldUnder(&p, f, key) })
 }
 

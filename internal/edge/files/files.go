@@ -78,8 +78,11 @@ type Config struct {
 	EraseWithin time.Duration
 	// MayKeepReceipts reports whether every node knows of a [rows.Receipt].
 	MayKeepReceipts func() bool
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	// MaySearchParts reports whether every node answers a [query.FileQuestion], and CheckScopes fails while no part may be served.
+	MaySearchParts func() bool
+	CheckScopes    func(context.Context) error
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // DefaultOptions have no store.
@@ -242,9 +245,13 @@ func (s *Service) OpenStored(ctx context.Context, row *rows.File) (r io.ReadSeek
 		r, size, err = filestore.OpenWatched(ctx, s.Store, folderOf(row)+"/"+wholeName)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, model.NotArrived.With("the space does not have that file; its upload may not have finished")
+		return nil, 0, notArrived()
 	}
 	return r, size, s.failed(err)
+}
+
+func notArrived() error {
+	return model.NotArrived.With("the space does not have that file; its upload may not have finished")
 }
 
 // PutStored stores the bytes of a row, if their hash is right.

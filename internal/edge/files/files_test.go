@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -11,9 +12,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/client/upload"
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/lab/link"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -94,20 +97,53 @@ func TestAccessFollowsTheSpace(t *testing.T) {
 	}
 	mallory.reads(other, f, "not_arrived")
 	for token, want := range map[string]string{mallory.token: "forbidden", "forged": "needs_auth"} {
-		sender := upload.Sender{Network: session.Network{URLs: []string{s.nodes[0].URL}}}
-		socket, _, err := sender.Network.Open(s.ctx, s.nodes[0].URL, "/v1/files")
-		must.Do(t, err)
-		defer socket.CloseNow()
-		var answers []byte
-		for _, request := range []string{`{"token": "` + token + `"}`, `{"get": "` + f.Hash + `", "space": "` + crew + `", "length": 10}`} {
-			if !bytes.Contains(answers, []byte("code")) && socket.Write(s.ctx, 2, []byte(request+"\n")) == nil {
-				_, answers, _ = socket.Read(s.ctx)
-			}
-		}
-		if !bytes.Contains(answers, []byte(want)) {
+		if answers := s.fetch(token, f); !bytes.Contains(answers, []byte(want)) {
 			t.Errorf("the socket gave %q, want %s", answers, want)
 		}
 	}
+}
+
+// fetch asks for the first bytes of one of the crew's files on a device's socket, and returns the last answer.
+func (s *site) fetch(token string, f file) (answers []byte) {
+	network := session.Network{URLs: []string{s.nodes[0].URL}}
+	socket, _, err := network.Open(s.ctx, s.nodes[0].URL, "/v1/files")
+	must.Do(s.t, err)
+	defer socket.CloseNow()
+	for _, request := range []string{`{"token": "` + token + `"}`, `{"get": "` + f.Hash + `", "space": "` + crew + `", "length": 10}`} {
+		if !bytes.Contains(answers, []byte(`"code"`)) && socket.Write(s.ctx, 2, []byte(request+"\n")) == nil {
+			_, answers, _ = socket.Read(s.ctx)
+		}
+	}
+	return answers
+}
+
+func TestAPartGetsOnlyTheFilesOfWhatItMayRead(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	operator := admin.New(s.nodes[0].URL, s.as(auth.Grant{Subject: "ops", Admin: true}).token)
+	publish := func(lookUp bool) {
+		const rules = "{version: 1, scopes: [{collection: jobs, match: [{record: title, token: auth.sub}], lookup: %v}], hide: [{collection: jobs, fields: [extra]}]}"
+		must.Get(operator.PublishRules(s.ctx, model.File{Name: "rules.yaml", Source: fmt.Sprintf(rules, lookUp)}))
+	}
+	publish(false)
+	hers, hidden, his := s.put(crew, newFile(100)), s.put(crew, newFile(100)), s.put(crew, newFile(100))
+	s.write(1, 0, "create", "a", fields{"title": "cleo", "photo": hers.String(), "extra": hidden.String()})
+	s.write(1, 0, "create", "b", fields{"title": "bo", "photo": his.String()})
+	cleo := s.as(auth.Grant{Subject: "cleo", ReadPart: []string{crew}})
+	gets := func(want ...bool) {
+		t.Helper()
+		for i, f := range []file{hers, hidden, his} {
+			answer := []byte("unavailable")
+			for bytes.Contains(answer, []byte("unavailable")) && s.ctx.Err() == nil { // while the index is being built
+				answer = s.fetch(cleo.token, f)
+			}
+			if bytes.HasSuffix(answer, f.content[:10]) != want[i] || !want[i] && !bytes.Contains(answer, []byte("not_arrived")) {
+				t.Errorf("file %d gives %q", i, answer)
+			}
+		}
+	}
+	gets(true, false, false)
+	publish(true)
+	gets(true, false, true)
 }
 
 func TestRefusalsSayWhy(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ import (
 const (
 	// leaseTime is how far a lease reaches, and leaseMargin how long before its end a download renews it. So a subject costs a write a day.
 	leaseTime, leaseMargin = 25 * time.Hour, time.Hour
+	// untracedTime is for how long work is taken on trust that may have been done under leases which an upgrade or a restore has left none of.
+	// It counts from the subject's first return after an upgrade, and from a restore.
+	untracedTime = 7 * 24 * time.Hour
 	// maxFormerLeases is how many leases a subject keeps besides those of its latest token.
 	maxFormerLeases = 1024
 	// leaseRow and a subject are the key of its leases among the standings. No subject begins so, since that is not text.
@@ -32,9 +36,8 @@ const (
 type Renewal struct {
 	Space, Subject string
 	Keys           []byte
-	// Head and Revision are those of the download. IsStranger says that the space had yet to meet the subject.
+	// Head and Revision are those of the download.
 	Head, Revision uint64
-	IsStranger     bool
 }
 
 // LeaseMethod renews a subject's leases.
@@ -45,7 +48,8 @@ func DueLeases(v *space.View, subject string, keys []uint64, now time.Time) (enc
 	if len(keys) == 0 || v.Head() == 0 { // a token may allow any number of empty spaces
 		return nil
 	}
-	leases, soon := readLeases(v, subject), uint64(now.Add(leaseMargin).UnixMilli())
+	leases, _ := findLeases(v, subject)
+	soon := uint64(now.Add(leaseMargin).UnixMilli())
 	if slices.ContainsFunc(keys, func(key uint64) bool { return leases[key].Until < soon }) {
 		for _, key := range keys {
 			encoded = binary.BigEndian.AppendUint64(encoded, key)
@@ -55,11 +59,11 @@ func DueLeases(v *space.View, subject string, keys []uint64, now time.Time) (enc
 }
 
 func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (bool, error) {
-	until := uint64(d.config.Now().Add(leaseTime).UnixMilli())
+	now := d.config.Now()
 	return true, d.config.Leader.DoRegardless(ctx, shard, r.Space, func(tx *lead.Tx) error {
-		leases := readLeases(tx.View, r.Subject)
+		leases, _ := openLeases(tx, r.Subject, readStanding(tx, r.Subject).met != 0, now)
 		first := rules.Lease{Position: r.Head, Revision: r.Revision}
-		if len(leases) == 0 && !r.IsStranger { // she may have had these labels under a release that gave no leases
+		if _, cameBefore := leases[rules.BeforeLeases]; cameBefore && len(leases) == 1 { // she may have had these labels all along
 			first = rules.Lease{}
 		}
 		for keys := r.Keys; len(keys) >= 8; keys = keys[8:] {
@@ -67,7 +71,7 @@ func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (boo
 			if !isGiven {
 				lease = first
 			}
-			lease.Until = until
+			lease.Until = uint64(now.Add(leaseTime).UnixMilli())
 			leases[binary.BigEndian.Uint64(keys)] = lease
 		}
 		saveLeases(tx, r.Subject, leases, len(r.Keys)/8+maxFormerLeases)
@@ -75,18 +79,39 @@ func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (boo
 	})
 }
 
-// noteWholeBeforeScopes is for a subject whom a space meets with a token for all of it. The rules may come to have scopes while she is away.
-func noteWholeBeforeScopes(tx *lead.Tx, subject string) {
+// openLeases returns a subject's leases, and reports whether they are new. A space gives a subject with a part her row when it meets her,
+// so one whom it has met and who has none came under a release that gave no leases, or with a token for the whole.
+func openLeases(tx *lead.Tx, subject string, wasMet bool, now time.Time) (_ rules.Leases, areNew bool) {
+	leases, hasRow := findLeases(tx.View, subject)
+	if !hasRow && wasMet {
+		leases[rules.BeforeLeases] = rules.Lease{Position: tx.Head(), Until: uint64(now.Add(untracedTime).UnixMilli())}
+	}
+	return leases, !hasRow
+}
+
+// beginLeases comes before a space notes a meeting. If that is with a token for the whole, the rules may come to have scopes while she is away.
+func beginLeases(tx *lead.Tx, m *Meeting, now time.Time) {
+	leases, areNew := openLeases(tx, m.Subject, readStanding(tx, m.Subject).met != 0, now)
 	hasScopes := func(e schema.Entry) bool { return e.Rules.HasScopes() }
-	if !slices.ContainsFunc(tx.Translator().Catalog().Entries(), hasScopes) {
-		saveLeases(tx, subject, rules.Leases{rules.BeforeScopes: {}}, 1)
+	if m.HoldsAll && !slices.ContainsFunc(tx.Translator().Catalog().Entries(), hasScopes) {
+		leases[rules.BeforeScopes], areNew = rules.Lease{}, true
+	}
+	if areNew {
+		saveLeases(tx, m.Subject, leases, len(leases))
+	}
+}
+
+// beginLeases comes before the first guarded edit of a work has the space meet its subject.
+func (w *work) beginLeases() {
+	if leases, areNew := openLeases(w.tx, w.request.Subject, w.standing.met != 0, time.UnixMilli(int64(w.now))); areNew {
+		saveLeases(w.tx, w.request.Subject, leases, len(leases))
 	}
 }
 
 // saveLeases keeps at most so many, of those that end last.
 func saveLeases(tx *lead.Tx, subject string, leases rules.Leases, most int) {
 	latestFirst := slices.SortedFunc(maps.Keys(leases), func(a, b uint64) int { return cmp.Or(cmp.Compare(leases[b].Until, leases[a].Until), cmp.Compare(a, b)) })
-	var b []byte
+	b := []byte{0} // so that even a row with none is not empty
 	for _, key := range latestFirst[:min(len(latestFirst), most)] {
 		lease := leases[key]
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(appendDigest(b, key), lease.Position), lease.Revision), lease.Until)
@@ -94,25 +119,40 @@ func saveLeases(tx *lead.Tx, subject string, leases rules.Leases, most int) {
 	tx.Put(standingRows, leaseRow+subject, wire.Freeze(b))
 }
 
-func readLeases(v *space.View, subject string) rules.Leases {
-	leases := rules.Leases{}
+func findLeases(v *space.View, subject string) (leases rules.Leases, hasRow bool) {
+	leases = rules.Leases{}
 	v.Decode(standingRows, leaseRow+subject, func(r *wire.Reader) {
+		hasRow = r.Uint() == 0
 		for r.More() {
 			key := readDigest(r)
 			leases[key] = rules.Lease{Position: r.Uint(), Revision: r.Uint(), Until: r.Uint()}
 		}
 	})
-	return leases
+	return leases, hasRow
 }
 
 // tenures is a work as the [rules.Tenures] of its subject.
 type tenures struct{ *work }
 
-func (t tenures) Leases() rules.Leases { return readLeases(t.tx.View, t.request.Subject) }
+func (t tenures) Leases() rules.Leases {
+	leases, _ := findLeases(t.tx.View, t.request.Subject)
+	return leases
+}
+
+func (t tenures) Untraced() uint64 {
+	if t.isFromLostHistory() && t.now < t.tx.Epoch()+uint64(untracedTime.Milliseconds()) { // an epoch is named by its time
+		return math.MaxUint64
+	} else if lease := t.Leases()[rules.BeforeLeases]; t.now < lease.Until {
+		return lease.Position
+	}
+	return 0
+}
+
+func (t tenures) isFromLostHistory() bool { return len(t.tx.Epochs()) > 1 && t.restsOnLostHistory() }
 
 // Met cannot know of a guest, whose own space has been asked about the record's move, nor in a history that a restore has lost.
 func (t tenures) Met() (position, time uint64) {
-	if t.isGuest() || len(t.tx.Epochs()) > 1 && t.restsOnLostHistory() {
+	if t.isGuest() || t.isFromLostHistory() {
 		return 0, 0
 	}
 	position, time = cmp.Or(t.standing.met, t.position()), t.now

@@ -30,10 +30,8 @@ func (d *Decider) noteMeeting(ctx context.Context, shard uint32, m Meeting) (isN
 		d.meter.Add(now, shard, m.Subject, quota.SpaceBytes)
 	}
 	return true, d.config.Leader.DoRegardless(ctx, shard, m.Space, func(tx *lead.Tx) error {
+		beginLeases(tx, &m, d.config.Now())
 		Meet(tx, m.Subject, min(m.Head, tx.Head()))
-		if m.HoldsAll {
-			noteWholeBeforeScopes(tx, m.Subject)
-		}
 		return nil
 	})
 }
@@ -55,7 +53,14 @@ func HadMet(v *space.View, subject string, position uint64) bool {
 
 // meet has the space meet the subject of the edit that is being decided, if that was sent here with a token that may write here.
 func (w *work) meet() {
-	if w.standing.met == 0 && w.request.Subject != "" && !w.run.Forbidden && !w.isGuest() && w.run.Redo == nil {
+	if w.request.Subject == "" || w.run.Forbidden || w.isGuest() || w.run.Redo != nil {
+		return
+	}
+	if !w.hasBegunLeases && w.isGuarded() {
+		w.hasBegunLeases = true
+		w.beginLeases()
+	}
+	if w.standing.met == 0 {
 		w.standing.met = w.position()
 	}
 }

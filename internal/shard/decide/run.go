@@ -27,6 +27,7 @@ type work struct {
 	reply   Reply
 
 	hasUnblocked   bool
+	hasBegunLeases bool
 	hasLateCreates bool
 	ordering       Ordering
 	// conflicted has the moved records on which the work has opened conflicts, each with the position of the first.

@@ -27,6 +27,7 @@ const (
 	queryPart
 	queryNews
 	queryPrepare
+	queryFile
 )
 
 // A Read is a question that runs on a replica, beside the data. Q and A travel as JSON. An error
@@ -168,6 +169,12 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 			return nil, in.End()
 		}
 		return s.news(replica, name, after)
+	case queryFile:
+		q := FileQuestion{in.Text(), in.Text(), in.Text(), in.Text(), value.Raw(in.Text())}
+		if in.End() != nil || q.Claims.Check() != nil {
+			return nil, wire.ErrMalformed
+		}
+		return s.searchPart(replica, &q)
 	case queryPrepare:
 		s.Scopes.Prepare(replica, in.Text())
 		return nil, nil

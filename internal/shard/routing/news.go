@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // News asks a space's leader, which has the index of its scopes, for which devices the log after a position has something.
@@ -16,4 +17,14 @@ func (c *Client) News(ctx context.Context, name string, after uint64) (news quer
 		return err
 	})
 	return news, err
+}
+
+// MayFetch asks that leader whether a token with a part may read a record that names a file.
+func (c *Client) MayFetch(ctx context.Context, q *query.FileQuestion) (may bool, err error) {
+	err = c.atHome(ctx, q.Space, func(shard uint32) error {
+		encoded, err := c.node.Download(ctx, shard, q.Query(), true)
+		may = new(wire.NewReader(wire.Freeze(encoded))).Bool()
+		return err
+	})
+	return may && err == nil, err
 }

@@ -14,7 +14,7 @@
 //   - A record's values leave the package only through [rules.Audience.Show], or as a body which that would not change.
 //
 // A guide to the files: index.go and label.go hold the index, build.go fills it from pages, and replay.go from the log. plan.go chooses
-// what a device is sent, and send.go encodes that. news.go tells gateways whom to wake. pool.go holds a node's indexes within its bound,
+// what a device is sent, and send.go encodes that. news.go tells gateways whom to wake, and files.go who may fetch a file. pool.go holds a node's indexes within its bound,
 // and keep.go keeps them level between reads.
 package scope
 

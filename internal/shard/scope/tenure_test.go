@@ -102,31 +102,47 @@ func TestANewcomerHasNotHeldWhatOnlyFormerScopesGave(t *testing.T) {
 	expect(t, "refused", cleo.isTrespassing(`update jobs j-ana {"notes": "Done"}`), true)
 }
 
-// A release that gave no leases has still met her.
-func TestHerPresentTokenCountsUnderFormerScopesIfSheHasNoLeases(t *testing.T) {
+const overAWeek = int64(8 * 24 * time.Hour)
+
+func TestWorkFromBeforeLeasesIsTakenOnTrustForAWeek(t *testing.T) {
 	r, _, _ := twoJobs(t)
-	r.Do(depot, func(tx *lead.Tx) { decide.Meet(tx, "cleo", tx.Head()) })
-	r.dispatch(`create jobs j {"crew": "red"}`)
+	r.Do(depot, func(tx *lead.Tx) { decide.Meet(tx, "cleo", tx.Head()) }) // as release 0.4 did
+	r.dispatch(`create jobs red {"crew": "red"}`, `create jobs blue {"crew": "blue"}`)
 	r.publish(byAssignee)
-	cleo := r.device("cleo", map[string]any{"crews": []any{"red"}})
+	cleo := r.device("cleo", map[string]any{"crews": []any{"blue"}})
+	cleo.Cursor = r.head()
+	expect(t, "her former crew's job", cleo.isTrespassing(`update jobs red {"notes": "Done"}`), false)
+	r.dispatch(`create jobs later {"crew": "red"}`)
 	cleo.sync()
-	expect(t, "refused", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), false)
+	expect(t, "one from after her return", cleo.isTrespassing(`update jobs later {"notes": "Done"}`), true)
+	r.ahead.Add(overAWeek)
+	expect(t, "the first, a week later", cleo.isTrespassing(`update jobs red {"notes": "Again"}`), true)
+	expect(t, "one that her token had under the former scopes", cleo.isTrespassing(`update jobs blue {"notes": "Done"}`), false)
 }
 
-// The backup was taken before she came, and the handover has returned ahead of her edit.
+func TestANewcomerWhoSendsBeforeSheDownloadsGetsNoTrust(t *testing.T) {
+	r, _, _ := twoJobs(t)
+	cleo := r.device("cleo", nil)
+	cleo.Cursor = r.head()
+	expect(t, "her own job", cleo.isTrespassing(`create jobs hers {"assignee": "cleo"}`), false)
+	expect(t, "another's", cleo.isTrespassing(`update jobs j-bo {"notes": "Done"}`), true)
+}
+
+// The backup was taken before she came. The handover has returned ahead of her edit, and the edit that gave her Bo's job is lost.
 func TestARestoreThatHasForgottenHerStillTakesHerWork(t *testing.T) {
 	r, _, _ := twoJobs(t)
 	r.dispatch(`create jobs j {"assignee": "cleo"}`)
-	ops := r.ops(1, r.head(), `update jobs j {"notes": "Done"}`)
+	cleo, seen := r.device("cleo", nil), r.head()
 	r.dispatch(`update jobs j {"assignee": "bo"}`)
-	r.NewEpoch()
-	cleo := r.device("cleo", nil)
-	send := func() string {
-		return r.send(decide.Caller{Subject: "cleo", Author: cleo.Author, Claims: cleo.claims}, 1, ops)[0].Reason
+	r.ahead.Store(int64(time.Until(time.UnixMilli(int64(r.NewEpoch())))))
+	isRefused := func(id string) bool {
+		ops := r.ops(1, seen, `update jobs `+id+` {"notes": "Done"}`)
+		return r.send(decide.Caller{Subject: "cleo", Author: cleo.Author, Claims: cleo.claims}, 1, ops)[0].Code != ""
 	}
-	expect(t, "her job", send(), "")
-	ops[0].ID = "j-bo"
-	expect(t, "another's", strings.Contains(send(), "not known to have held"), true)
+	expect(t, "a job that she may have had", isRefused("j-bo"), false)
+	r.ahead.Add(overAWeek)
+	expect(t, "her own, a week later", isRefused("j"), false)
+	expect(t, "another's, a week later", isRefused("j-ana"), true)
 }
 
 func TestAnEditToAChildIsHeldWhileItsParentIsUnclear(t *testing.T) {

@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { NOBODY, type Conflict } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
@@ -70,9 +70,10 @@ test("a sign-out takes the user's unfinished download out of the file", async ()
   const file = join(scratchDir(), "tablet.db");
   const { db, connect } = await anasTablet(sqlite(file));
   await (await connect("sue")).say(page({ s: "Only for supervisors" }, { resume: "1" }));
+  const closed = vi.fn();
   const done = db.signOut({ remove: true }).then(() => db.close());
-  await pass(1000);
-  await done;
+  void done.then(closed);
+  await vi.waitFor(() => expect(closed).toHaveBeenCalled(), 30_000); // which also moves the fake clock
   expect(readFileSync(file, "latin1")).not.toContain("Only for supervisors");
 });
 

@@ -31,7 +31,7 @@ const rowKey = (space: string, record: Key, id: ConflictId, isStaged?: boolean) 
 
 /** Gives a download its own copy of a space's conflicts, which it changes unseen. */
 export function stageConflicts(tx: Transaction, space: string): void {
-  for (const [key, row] of [...tx.all(CONFLICTS)])
+  for (const [key, row] of Array.from(tx.all(CONFLICTS)))
     if (row.space === space && !row.notice)
       tx.put(CONFLICTS, STAGED + key, { ...row, staged: true });
 }

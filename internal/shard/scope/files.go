@@ -1,0 +1,66 @@
+package scope
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A FileSearch finds out whether a token with a part may read a record that names a file. Like a [Plan], it is finished without the index's lock.
+type FileSearch struct {
+	scopes        *rules.Scopes
+	audience      *rules.Audience
+	subject, hash string
+	// likely are the records of the part that have the hash somewhere, or whose bodies the index lacks.
+	likely []lens.Key
+}
+
+// SearchFor begins a search.
+func (x *Index) SearchFor(claims value.Raw, subject, hash string) *FileSearch {
+	decoded, _ := claims.Decode().(map[string]any)
+	s := &FileSearch{scopes: x.scopes, audience: x.scopes.Audience(decoded), subject: subject, hash: hash}
+	var visit func(*row)
+	visit = func(r *row) {
+		if r.body == "" || strings.Contains(r.body, hash) || strings.Contains(r.conflicts, hash) {
+			s.likely = append(s.likely, r.key)
+		}
+		for _, child := range r.children {
+			visit(child)
+		}
+	}
+	for _, name := range s.audience.Labels {
+		if l := x.labels[name]; l != nil {
+			for r := range l.roots {
+				visit(r)
+			}
+		}
+	}
+	return s
+}
+
+// Finds ends a search. Only if the part does not name the file does it read the records that anybody may look up.
+func (s *FileSearch) Finds(v *space.View) bool {
+	names := func(key lens.Key) bool {
+		record := v.WithConflicts(key)
+		return record != nil && s.audience.NamesFile(record, s.subject, s.hash)
+	}
+	if slices.ContainsFunc(s.likely, names) {
+		return true
+	}
+	read := func(key lens.Key) *lens.Record { return v.Record(key.Table, key.ID) }
+	for _, table := range slices.DeleteFunc(slices.Clone(s.scopes.Tables()), func(table schema.Slot) bool { return !s.scopes.HasLookUp(table) }) {
+		for key := range v.Keys(lens.Key{Table: table}) {
+			if key.Table != table {
+				break
+			} else if names(key) && s.audience.MayLookUp(key, read) {
+				return true
+			}
+		}
+	}
+	return false
+}
