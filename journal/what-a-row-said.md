@@ -26,3 +26,13 @@ A cell that needed no write left no trace, a field that no row had filled showed
 - To say every changed row of an array's item put the base's indexes out of step with the record's, since the import places items by their neighbours. It is now said only if somebody else has changed the item.
 
 **What is left.** A row of an array's item is bad on every night if somebody has given the item to another record, and the row's own holder has then left the space. A field of an array's item, or of a union's row, is never reported as unsaid.
+
+**Speed.** These are seconds for 50,000 rows on one node, in two alternating runs on a busy machine, so they show only that nothing large has changed.
+
+| | First import | The same file | Every row changed |
+|---|---|---|---|
+| Before | 4.0, 4.5 | 3.2, 4.2 | 6.9, 7.7 |
+| After | 4.5, 4.3 | 4.5, 4.2 | 8.0, 7.8 |
+
+**Random stories.** In 300 stories of items, the checker of the test that found these bugs reported 49 failures before, and 4 with the first version of this change. Another 887 stories, and 372 of fields, found an item that was doubled when its former parent moved, and an emptied sum that never reached the base.
+Both were mended, and 600 stories of lists then had no failure. In three stories of fields, one of which fails in the same way on the old code, a row replaced a technician's status with no conflict. It seems that the row's version showed her value as equal to its base, but that has not been traced.
