@@ -8,6 +8,6 @@
 
 **Fix.** The quota applies to an op whose values have 16 KiB together. Once a space stores eight times the quota, it applies to any op that opens a conflict, and each conflict counts for 128 bytes besides its values. To check every such op in every space would be simpler, but it reads the record's conflicts, and a busy crew opens thousands a second. A stored section is now unpacked whatever its size, since it is the node's own.
 
-**Tests.** `TestConflictsOverManySmallerValuesAreBounded` in `internal/shard/decide`, and those of `internal/shard/quota`.
+**Tests.** `TestConflictsOverManySmallerValuesAreBounded` in `internal/shard/decide`, and those of `internal/shard/quota`. No test in the project has a section of over a gibibyte. That was played once: release 0.4 stored one of 1.38 GB, and after an upgrade the conflicts could be listed and the tablet's delete was applied. An erasure had not ended after 20 s, and was not watched further.
 
 **Cost.** In a space with over 256 MiB of conflicts, each edit that opens another reads its record. An edit that finds no room is rejected as `quota_exceeded` and kept, so it can be retried.
