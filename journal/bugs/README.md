@@ -1765,3 +1765,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A sign-out left a half-downloaded space in the tablet's file](sign-out-leaves-a-half-download.md)
 - [An unfinished download showed a withheld conflict to the last user](unfinished-download-changes-anothers-conflicts.md)
 - [An upload waited for another user's edit](upload-waits-for-another-users-edit.md)
+- [The download of a part started again under each new index](download-of-a-part-starts-again.md)

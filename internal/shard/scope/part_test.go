@@ -378,3 +378,31 @@ func TestANewCopyComesWithAllOfItsUsersNotices(t *testing.T) {
 		})
 	}
 }
+
+func TestPagesGoOnUnderANewIndexUnlessTheirRecordsHaveChanged(t *testing.T) {
+	for change, copies := range map[string]int{
+		`update jobs other {"title": "Changed"}`: 1,
+		`update jobs j19 {"title": "Changed"}`:   1,
+		`update jobs j00 {"title": "Changed"}`:   2,
+		`update jobs j00 {"assignee": "bo"}`:     2,
+		`update jobs a {"assignee": "ana"}`:      2,
+	} {
+		t.Run(change, func(t *testing.T) {
+			r := newRig(t, machine.Config{})
+			r.dispatch(`create jobs a {"assignee": "bo"}`, `create jobs other {"assignee": "bo"}`)
+			for i := range 20 {
+				r.dispatch(fmt.Sprintf(`create jobs j%02d {"assignee": "ana", "notes": %q}`, i, strings.Repeat("x", 3000)))
+			}
+			ana, fresh := r.device("ana", nil), r.device("ana", nil)
+			ana.isSliced = true
+			ana.take(ana.pull().Frames, 3)
+			r.dispatch(change)
+			r.Fold(depot)
+			r.pool().Forget(depot)
+			ana.sync()
+			fresh.sync()
+			expect(t, "copies", ana.newCopies, copies)
+			expect(t, "her jobs", ana.ids("jobs"), fresh.ids("jobs"))
+		})
+	}
+}

@@ -40,7 +40,9 @@ type download struct {
 	round, roundMark uint64
 	told             uint64 // the position through which it has been told of erasures
 	// notified is the position through which it has had its notices. A new copy may be for another user than the cursor was, so it has had none.
-	notified      uint64
+	notified uint64
+	// sent is a digest of the records in the pages so far.
+	sent          uint64
 	paged, logged lens.Key // the last keys of steps 1 and 3
 }
 
@@ -48,7 +50,7 @@ type download struct {
 const tokenPrefix = "\x80\x00scope"
 
 func (d *download) numbers() []*uint64 {
-	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told, &d.audience, &d.notified}
+	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told, &d.audience, &d.notified, &d.sent}
 }
 
 func (d *download) token(opening uint64) string {
@@ -78,6 +80,8 @@ const (
 	asNewCopy
 	asKeptCopy
 	asResumed
+	// asRebased resumes pages that began before the index's history, if its records are still those that they had.
+	asRebased
 )
 
 // A Plan is what one answer is to have. It shares nothing that the index will change, so it is sent without the index's lock.
@@ -94,6 +98,8 @@ type Plan struct {
 	// pages and changes are the next items of a download's steps 1 and 3, in order. Either may be cut short.
 	pages, changes         []item
 	isPagesCut, isRoundCut bool
+	// doubted are the records that the pages of a rebased download must have had so far, in no order.
+	doubted []item
 	// conflicted are the records of whose conflicts the device may need notices.
 	conflicted []item
 	interests  []uint32
@@ -152,13 +158,16 @@ func (x *Index) Plan(q *Request) *Plan {
 
 func (p *planner) begin() {
 	audience := p.audienceDigest()
+	hasToken := p.Resume != "" && p.parse(p.Request) && p.audience == audience
 	switch {
-	case p.Resume != "" && p.parse(p.Request) && p.audience == audience && p.isKnown(p.from, p.mark) && p.told <= p.position:
+	case hasToken && p.isKnown(p.from, p.mark) && p.told <= p.position:
 		p.form = asResumed
 	case p.isKnown(p.Cursor, p.Mark):
 		if p.download = (download{cursor: p.Cursor, from: p.Cursor, mark: p.Mark, told: p.Cursor, notified: p.Cursor, paged: wire.LastKey}); p.Resume != "" {
 			p.form = asKeptCopy
 		}
+	case hasToken && p.paged != wire.LastKey:
+		p.form, p.download = asRebased, download{cursor: p.Cursor, from: p.position, mark: p.markThere, sent: p.sent, paged: p.paged}
 	default:
 		p.form, p.download = asNewCopy, download{cursor: p.Cursor, from: p.position, mark: p.markThere}
 	}
@@ -227,6 +236,8 @@ func (p *planner) choosePages(touched map[lens.Key]touch) {
 			if _, isTouched := touched[r.key]; !isTouched {
 				first.add(r.item())
 			}
+		} else if p.form == asRebased && r.key.Compare(p.paged) <= 0 {
+			p.doubted = append(p.doubted, r.item())
 		}
 		for _, child := range r.children {
 			visit(child)

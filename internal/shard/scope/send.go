@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -91,6 +94,9 @@ func takeBytes(items []item, bytes int) []item {
 
 // sendDownload sends the next steps of a download, and reports whether they end it.
 func (s *sender) sendDownload() (isDone bool) {
+	if s.form == asRebased {
+		s.checkPages()
+	}
 	if s.form != asResumed {
 		s.send(wire.Snapshot{First: true, Keep: s.form != asNewCopy, Total: uint64(len(s.pages))})
 	}
@@ -104,6 +110,41 @@ func (s *sender) sendDownload() (isDone bool) {
 	}
 	s.frames = wire.AppendFrame(s.frames, &wire.Snapshot{Space: s.view.Name(), Cursor: s.position, Time: s.markThere})
 	return true
+}
+
+// checkPages resumes a rebased download if the device's pages are those that it would be sent now. Otherwise it begins a new copy, whose
+// pages come with the next answer. An index is often lost between two brief connections, and a download must gain all the same (P13).
+func (s *sender) checkPages() {
+	var sum uint64
+	for i := 0; i < len(s.doubted) && s.view.Err() == nil; i++ {
+		sum = addDigest(sum, s.pageRecord(&s.doubted[i]))
+	}
+	if s.form = asResumed; sum != s.sent {
+		s.form, s.paged, s.sent, s.pages, s.isPagesCut = asNewCopy, lens.Key{}, 0, nil, true
+	}
+}
+
+// A pageRecord is a record as a page has it, with the conflicts that go beside the page.
+type pageRecord struct {
+	wire.KeyedRecord
+	conflicts []byte
+}
+
+func (s *sender) pageRecord(it *item) pageRecord {
+	r := pageRecord{KeyedRecord: wire.KeyedRecord{Key: it.Key, Body: it.body}}
+	if !s.isShownAsItIs(it) {
+		record := s.shown(it)
+		r.Body = wire.Freeze(wire.AppendRecord(make([]byte, 0, it.size), record))
+		for _, c := range record.Conflicts {
+			r.conflicts = (&wire.KeyedConflict{Record: it.Key, Conflict: c}).Append(r.conflicts)
+		}
+	}
+	return r
+}
+
+// addDigest gives the same sum in whatever order the records come.
+func addDigest(sum uint64, r pageRecord) uint64 {
+	return (sum + xxh3.HashSeed(r.conflicts, xxh3.HashStringSeed(r.Body, hashOf(r.Key)))%value.MaxSafeInt) % value.MaxSafeInt
 }
 
 // send adds a step, which leaves the device where the sender now stands.
@@ -130,23 +171,17 @@ func (s *sender) sendPages() (isDone bool) {
 
 func (s *sender) sendPage(items []item, through lens.Key) {
 	records, conflicts := make([]wire.KeyedRecord, len(items)), []byte(nil)
+	sent := s.sent
 	for i := range items {
-		it := &items[i]
-		if records[i] = (wire.KeyedRecord{Key: it.Key, Body: it.body}); s.isShownAsItIs(it) {
-			continue
-		}
-		record := s.shown(it)
-		records[i].Body = wire.Freeze(wire.AppendRecord(make([]byte, 0, it.size), record))
-		for _, c := range record.Conflicts {
-			conflicts = (&wire.KeyedConflict{Record: it.Key, Conflict: c}).Append(conflicts)
-		}
+		r := s.pageRecord(&items[i])
+		records[i], conflicts, sent = r.KeyedRecord, append(conflicts, r.conflicts...), addDigest(sent, r)
 	}
 	page := wire.Freeze(new(wire.PackPage(s.paged, through, s.from, records)).Append(nil))
 	step := wire.Snapshot{Page: page, PageBytes: uint64(len(page))}
 	for ; len(step.Page) > pieceBytes; step.Page, step.Offset = step.Page[pieceBytes:], step.Offset+pieceBytes {
 		s.send(wire.Snapshot{Page: step.Page[:pieceBytes], Offset: step.Offset, PageBytes: step.PageBytes})
 	}
-	if s.paged = through; len(conflicts) > 0 {
+	if s.paged, s.sent = through, sent; len(conflicts) > 0 {
 		step.Conflicts = wire.PackQuickly(wire.Freeze(conflicts))
 	}
 	s.send(step)
