@@ -35,3 +35,10 @@ A child's row is deleted only if the server says that the record is deleted, era
 - A lead's space was trusted. After a restore that space may never have heard of the record, and a random day listed five children as deleted that were alive elsewhere. The source now also looks where the row's first ancestor is.
 - Records with no row were first listed in every space at the end of the first copy. If that copy was interrupted, work that had been done since was listed too. Only spaces that existed before the source began are listed now.
 - We feared that a comparison would write a field's default over a null. The cluster refuses that null, so the row is listed already.
+
+## The law
+
+`TestAtRestEachRowAgreesWithItsRecordOrIsListed` draws the columns' types, partitions, a trigger and the database's zone. The database and three offline tablets then work through changes to both schemas, a lens that fails, trims, moves, deletes, stops and a restore. Each value is made from a number that is used once, and a trigger notes every number that reaches the table, so a garbled value shows even if it is later replaced.
+It stops the source within the process, and leaves real kills to the older random histories. It does not judge who should have won.
+
+Its first 260 stories found [a deadlock](bugs/source-copy-waits-for-its-own-waiter.md), [an edit to no space](bugs/source-sends-an-edit-to-no-space.md), and a needless stop for a table whose rows had all been deleted before a rewrite.

@@ -26,7 +26,7 @@ func (w *world) trimLog(space string) {
 	head, count := must.Get(w.client.Log(w.Context(), space, 0)).Head, 0
 	w.awaits(true, func() any {
 		count++
-		w.writes(space, "create", "fillers", fmt.Sprint(count%20), fields{"data": fmt.Sprint(count, strings.Repeat("x", 900_000))})
+		w.writes(space, "create", "spares", fmt.Sprint(count%20), fields{"data": fmt.Sprint(count, strings.Repeat("x", 900_000))})
 		return must.Get(w.client.Log(w.Context(), space, 0)).Floor > head
 	})
 }

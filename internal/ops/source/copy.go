@@ -189,7 +189,7 @@ func (c *copying) giveWay(ctx context.Context) error {
 // hasNewFiles reports whether a table may have been truncated, rewritten or replaced since it was last copied.
 func (c *copying) hasNewFiles(t *table) bool { return c.state.Marks[t.shape.Name].Files != t.files }
 
-// count also stops at a table that has been left with no rows in a way that the stream does not show, as by truncating each partition.
+// count also stops at a table whose partitions have left it with no rows, since the stream does not show when each is truncated.
 func (c *copying) count(ctx context.Context) error {
 	for _, t := range c.tables {
 		results, err := c.stream.exec(ctx, "SELECT count(*) FROM "+t.name).ReadAll()
@@ -197,7 +197,7 @@ func (c *copying) count(ctx context.Context) error {
 			return err
 		}
 		count, _ := strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64)
-		if c.total += count; count > 0 || !c.hasNewFiles(t) {
+		if c.total += count; count > 0 || !t.hasPartitions || !c.hasNewFiles(t) {
 			continue
 		}
 		var hadRows bool

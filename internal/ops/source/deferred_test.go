@@ -145,3 +145,27 @@ func TestAChildThatWasDeletedLosesItsRowThoughAnEditWaitsForIt(t *testing.T) {
 	w.selects("", "SELECT id FROM part")
 	w.selects("", "UPDATE shapeshift_source.problems SET retry = now(); SELECT kind FROM shapeshift_source.problems WHERE id = 'p1'")
 }
+
+// The part's create waits for Ana's job, which returns deleted. The office has deleted the part meanwhile.
+func TestARowThatIsDeletedWhileItsCreateWaitsStopsNoOther(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	ana, dir := w.device(1), w.backUp()
+	must.Get(ana.Space("d1:a").Create("jobs", "hers", fields{"title": "Leak", "crew": "a"}))
+	w.sync(ana)
+	w.settles()
+	w.sql("INSERT INTO part VALUES ('p2', 'hers', 'nut', 1)")
+	w.settles()
+	w.passes()
+	stop()
+	w.restore(dir)
+	stop = w.follow(w.source())
+	w.hears(`"p2": jobs "hers" does not exist`)
+	stop()
+	must.Get(ana.Space("d1:a").Delete("jobs", "hers"))
+	w.sync(ana)
+	w.sql("DELETE FROM part WHERE id = 'p2'")
+	w.follow(w.source())
+	w.selects("", "UPDATE shapeshift_source.problems SET retry = now(); SELECT kind FROM shapeshift_source.problems WHERE id = 'p2'")
+	w.passes()
+}

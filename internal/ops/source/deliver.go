@@ -181,7 +181,7 @@ func (d *delivery) sendEdits(ctx context.Context, space string, edits []sentEdit
 func (d *delivery) makeMove(ctx context.Context, i int) error {
 	m, was := &d.Moves[i], &d.outcomes[len(d.Edits)+i]
 	t, from := d.tables.named(m.Table), m.From
-	if t == nil || was.IsRefused || m.IsMade && !d.isRewound {
+	if t == nil || was.IsRefused || m.IsMade && !d.hasLostAllIn(m.From) {
 		return nil
 	} else if was.Elsewhere != "" {
 		from = was.Elsewhere
@@ -203,6 +203,12 @@ func (d *delivery) makeMove(ctx context.Context, i int) error {
 		from, was.Elsewhere = in, in
 	}
 	return nil
+}
+
+// hasLostAllIn reports whether a restore has lost all of the batch's edits to a space. If it has kept one, it has the moves that others
+// made from there before. Those have no key of the source's, so to repeat one would undo whatever came after.
+func (d *delivery) hasLostAllIn(space string) bool {
+	return d.isRewound && d.numbers()[space][0] > d.spaces[space].Decided
 }
 
 func isRefusedMove(err error) bool {

@@ -35,10 +35,10 @@ func findTable(ctx context.Context, conn *pgx.Conn, flag string, version *schema
 	// A name means what it does in SQL. Failing that, it is tried as it is spelled.
 	err := conn.QueryRow(ctx, `SELECT c.oid, format('%I.%I', n.nspname, c.relname),
 			ARRAY(SELECT attname::text FROM unnest((i.indkey::int2[])[:i.indnkeyatts - 1]) WITH ORDINALITY k(number, at) JOIN pg_attribute ON attrelid = c.oid AND attnum = number ORDER BY at),
-			i.indimmediate IS FALSE, c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+			c.relkind = 'p', i.indimmediate IS FALSE, c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
 		FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indisprimary
 		WHERE c.oid = coalesce(CASE WHEN $1 !~ '\s' OR $1 ~ '"' THEN to_regclass($1) END, to_regclass($2)) AND c.relkind IN ('r', 'p') AND c.relpersistence = 'p'`,
-		name, pgx.Identifier(strings.SplitN(name, ".", 2)).Sanitize()).Scan(&t.oid, &t.name, &key, &isDeferrable, &hasHeirs)
+		name, pgx.Identifier(strings.SplitN(name, ".", 2)).Sanitize()).Scan(&t.oid, &t.name, &key, &t.hasPartitions, &isDeferrable, &hasHeirs)
 	switch {
 	case err == pgx.ErrNoRows:
 		return nil, refuse("--table %s: the database has no table %s. A view, or a table that is unlogged, cannot be followed", flag, name)

@@ -337,6 +337,8 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 	}
 	if len(c.was) == 0 {
 		return nil, nil
+	} else if space == "" { // an edit to no space would stay in the journal, and stop all others
+		return nil, errors.New("the source does not know which space has its record")
 	} else if slices.ContainsFunc(c.ops, func(op string) bool { return len(op) > admin.BodyBytes-editBytes }) {
 		return nil, errors.New("the change is too large for one edit")
 	}

@@ -103,6 +103,19 @@ func TestASlotThatHasSkippedChangesIsRefused(t *testing.T) {
 	}
 }
 
+func TestAComparisonWaitsForTheSlotOfAnEarlierOne(t *testing.T) {
+	w := newWorld(t)
+	w.startAndStop()
+	earlier := must.Get(pgx.Connect(t.Context(), w.database))
+	defer earlier.Close(t.Context())
+	must.Get(earlier.Exec(t.Context(), "SELECT pg_create_physical_replication_slot('shapeshift_source_' || oid || '_new', false, true) FROM pg_database WHERE datname = current_database()"))
+	w.sql("ALTER TABLE wo ALTER minutes TYPE int USING minutes * 60")
+	w.follow(w.source())
+	w.hears("waiting for an earlier connection")
+	must.Do(t, earlier.Close(t.Context()))
+	w.settles()
+}
+
 func TestChangesThatTheStreamLacksAreFound(t *testing.T) {
 	for name, change := range map[string]string{
 		"converted":   "ALTER TABLE wo ALTER minutes TYPE int USING minutes * 60",
@@ -175,4 +188,11 @@ func TestACopyGivesWayToTheDatabasesOwnWork(t *testing.T) {
 			w.settles()
 		})
 	}
+}
+
+func TestATableWhoseRowsWereAllDeletedIsNotTakenForTruncated(t *testing.T) {
+	w := newWorld(t)
+	w.startAndStop()
+	w.sql("DELETE FROM part; ALTER TABLE part ALTER qty TYPE bigint")
+	w.start()
 }

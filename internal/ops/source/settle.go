@@ -132,6 +132,8 @@ func (s *settling) refuse(ctx context.Context, e *edit, was *outcome, v *model.V
 		if isPart {
 			maps.DeleteFunc(held, func(name string, _ any) bool { return isField(name) })
 		}
+		// What the batch's own plan has held takes the edit for applied.
+		maps.DeleteFunc(shadow.Held, func(name string, h heldValue) bool { _, isUndone := held[name]; return isUndone && h.Batch == s.number })
 		shadow.hold(held, s.number)
 		s.problems = append(s.problems, p)
 	}

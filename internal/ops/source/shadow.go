@@ -46,7 +46,7 @@ type shadow struct {
 	// Unreadable says why a column gives no value.
 	Unreadable map[string]string `json:"unreadable,omitempty"`
 	// Held has what the record has instead of some of Values, since the cluster has not taken those.
-	Held map[string]held `json:"held,omitempty"`
+	Held map[string]heldValue `json:"held,omitempty"`
 	// Deferred has, in order, the parts of lost edits that must be sent before anything else.
 	Deferred []deferred `json:"deferred,omitempty"`
 	// Arrived is a space to which somebody has moved the record, and which has been written back.
@@ -59,8 +59,8 @@ type shadow struct {
 	stored string // as the store has it
 }
 
-// A held value is the one that a record had before the first batch that failed to change it.
-type held struct {
+// A heldValue is the one that a record had before the first batch that failed to change it.
+type heldValue struct {
 	Value any   `json:"value"`
 	Batch int64 `json:"batch"`
 }
@@ -77,11 +77,11 @@ func (s *shadow) known() values {
 // hold notes that a batch has failed to replace some values. After a restore, that may be an earlier batch than one that has failed before.
 func (s *shadow) hold(was values, batch int64) {
 	if s.Held == nil {
-		s.Held = map[string]held{}
+		s.Held = map[string]heldValue{}
 	}
 	for name, v := range was {
 		if h, isHeld := s.Held[name]; !isHeld || batch < h.Batch {
-			s.Held[name] = held{v, batch}
+			s.Held[name] = heldValue{v, batch}
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (s *shadow) hold(was values, batch int64) {
 // isHeldBefore reports whether the record lacks a change that a batch may build on.
 func (s *shadow) isHeldBefore(batch int64) bool {
 	return len(s.Deferred) > 0 && s.Deferred[0].Batch < batch ||
-		slices.ContainsFunc(slices.Collect(maps.Values(s.Held)), func(h held) bool { return h.Batch < batch })
+		slices.ContainsFunc(slices.Collect(maps.Values(s.Held)), func(h heldValue) bool { return h.Batch < batch })
 }
 
 // replaced returns those of some values that differ from others.

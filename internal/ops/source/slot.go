@@ -54,7 +54,9 @@ func (r *session) takeSnapshot(ctx context.Context) (pglogrepl.LSN, error) {
 	}
 	options := pglogrepl.CreateReplicationSlotOptions{Mode: pglogrepl.LogicalReplication, SnapshotAction: "USE_SNAPSHOT", Temporary: !isFirst}
 	made, err := pglogrepl.CreateReplicationSlot(ctx, r.stream.conn, name, "pgoutput", options)
-	if err != nil {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == "42710" { // which is no mistake of the operator's
+		return 0, fmt.Errorf("waiting for an earlier connection to end, since that has the slot %s", name)
+	} else if err != nil {
 		return 0, fmt.Errorf("making the replication slot: %w", err)
 	}
 	return pglogrepl.ParseLSN(made.ConsistentPoint)

@@ -368,3 +368,19 @@ func TestARefusalOutdatesTheBatchThatWasPlannedMeanwhile(t *testing.T) {
 	w.selects("", problems)
 	w.hasConflicts(0)
 }
+
+func TestARestoreRepeatsNoMoveThatItsBackupHas(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	w.moves("j1", "d1:a", "d1:b")
+	w.settles()
+	w.sql("UPDATE wo SET crew = 'a' WHERE id = 'j1'")
+	w.settles()
+	w.passes()
+	stop()
+	w.restore(w.backUp())
+	w.follow(w.source())
+	w.passes()
+	w.selects("a", "SELECT crew FROM wo WHERE id = 'j1'")
+	w.settles()
+}

@@ -38,7 +38,7 @@ const patience = 2 * time.Minute
 type fields = map[string]any
 
 var (
-	settings = []string{"wal_level=logical", "max_connections=300", "max_replication_slots=100", "max_wal_senders=100"}
+	settings = []string{"wal_level=logical", "max_connections=300", "max_replication_slots=2000", "max_wal_senders=100"}
 	// shared is the server of the tests that do not kill it.
 	shared *postgres.Server
 	crews  = []string{"d1:a", "d1:b", "d1:c"}

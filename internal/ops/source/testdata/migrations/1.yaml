@@ -27,6 +27,6 @@ steps:
       tags: {type: array, of: string}
       site.city: string
       kind: {type: enum, values: [pump, valve]}
-  - create: fillers
+  - create: spares
     fields:
       data: string
