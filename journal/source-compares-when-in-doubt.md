@@ -41,4 +41,4 @@ A child's row is deleted only if the server says that the record is deleted, era
 `TestAtRestEachRowAgreesWithItsRecordOrIsListed` draws the columns' types, partitions, a trigger and the database's zone. The database and three offline tablets then work through changes to both schemas, a lens that fails, trims, moves, deletes, stops and a restore. Each value is made from a number that is used once, and a trigger notes every number that reaches the table, so a garbled value shows even if it is later replaced.
 It stops the source within the process, and leaves real kills to the older random histories. It does not judge who should have won.
 
-Its first 260 stories found [a deadlock](bugs/source-copy-waits-for-its-own-waiter.md), [an edit to no space](bugs/source-sends-an-edit-to-no-space.md), and a needless stop for a table whose rows had all been deleted before a rewrite.
+Its first 550 or so stories found [a deadlock](bugs/source-copy-waits-for-its-own-waiter.md), [an edit to no space](bugs/source-sends-an-edit-to-no-space.md), [a trim behind a restore](bugs/source-misses-a-trim-behind-a-restore.md), [a forgotten move](bugs/source-forgets-a-move-on-its-way-round.md), and a needless stop for a table whose rows had all been deleted before a rewrite.

@@ -273,3 +273,21 @@ func TestAChildIsLookedForWhereItsParentIs(t *testing.T) {
 	w.sql(`INSERT INTO shapeshift_source.problems ("table", id, kind, reason, detail, retry) VALUES ('public.part', 'p1', 'to_database', '', '{"space": "d1:c"}', now())`)
 	w.selects("", "SELECT kind FROM shapeshift_source.problems")
 }
+
+// The feed then tells only of the restore, and goes on from the oldest edit that is left.
+func TestALogThatIsTrimmedAfterARestoreHidesNeitherWorkNorLosses(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	ana, dir := w.device(1), w.backUp()
+	must.Get(ana.Space("d1:a").Update("jobs", "j1", fields{"status": "hers"}))
+	w.sync(ana)
+	w.passes()
+	stop()
+	w.restore(dir)
+	w.writes("d1:a", "create", "jobs", "new", fields{"title": "Leak"})
+	w.trimLog("d1:a")
+	w.follow(w.source())
+	w.selects("new", "SELECT id FROM wo WHERE id = 'new'")
+	w.passes()
+	w.selects("hers restored", "SELECT status, kind FROM wo JOIN shapeshift_source.problems USING (id) WHERE id = 'j1'")
+}

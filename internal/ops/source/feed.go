@@ -88,7 +88,7 @@ func readFeed(ctx context.Context, client *admin.Client, request model.Follow, w
 			err = n.readEdit(line.Data, writer, tables)
 		case line.Type == model.EventGap:
 			err = json.Unmarshal(line.Data, &problem)
-			n.gap, n.isVague = problem.Code, problem.Code != model.Restored.Code
+			n.gap, n.isVague = problem.Code, true // that of a restore may pass over a trimmed log too
 		case line.Type == model.EventProblem:
 			err = json.Unmarshal(line.Data, &problem)
 			n.trouble = fmt.Errorf("%s is not being written back: %w", line.Space, &problem)

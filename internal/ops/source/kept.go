@@ -22,7 +22,11 @@ func (r *session) noteLosses(ctx context.Context, name string, kept model.Cursor
 			return errRestored
 		}
 	}
-	keys, err := r.queryKeys(ctx, `SELECT "table", id FROM @.written WHERE space = $1 AND position > $2 AND "table" = ANY($3)`, name, kept.Position, r.tables.names())
+	shared := kept.Position
+	if last, _ := model.ParseCursor(r.space(name).Cursor); shared > last.Position { // the log no longer shows where the two histories part
+		shared = 0
+	}
+	keys, err := r.queryKeys(ctx, `SELECT "table", id FROM @.written WHERE space = $1 AND position > $2 AND "table" = ANY($3)`, name, shared, r.tables.names())
 	all := shadows{}
 	if err == nil {
 		err = r.loadShadows(ctx, all, keys)
@@ -31,17 +35,20 @@ func (r *session) noteLosses(ctx context.Context, name string, kept model.Cursor
 		return err
 	}
 	var problems []problem
+	found := leads{} // to end the lines of those that have lost nothing
 	for _, k := range keys {
-		problems = append(problems, r.tables.named(k.table).lossOf(k, all[k]))
+		problems, found[k] = append(problems, r.tables.named(k.table).lossOf(k, all[k])), lead{Space: name}
+	}
+	waits, err := r.waitsFor(ctx, found)
+	if err != nil {
+		return err
 	}
 	r.space(name).Cursor = kept.String()
 	c := r.begin()
 	r.keep(c, name, problems)
-	c.queue("DELETE FROM @.written WHERE space = $1 AND position > $2", name, kept.Position)
+	c.queue("DELETE FROM @.written WHERE space = $1 AND position > $2", name, shared)
 	c.saveSpaces([]string{name})
-	for _, k := range keys { // to end the lines of those that have lost nothing
-		r.back.next.leads.add(k, lead{Space: name})
-	}
+	r.report(c, waits)
 	return c.do(ctx)
 }
 

@@ -205,16 +205,18 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 	}
 	for i := range events {
 		if k := (key{events[i].table.name, events[i].id}); events[i].action != retried {
-			p.shadows[k].checkArrival(p.before[k])
+			p.shadows[k].checkArrival(p.before[k], p.state.Epoch)
 		}
 	}
 	return nil
 }
 
 // checkArrival is for a row that the stream has brought since a move was written to it. If that has another space after all,
-// as when a trigger has kept the old one, the record must be fetched from where it went.
-func (s *shadow) checkArrival(known values) {
-	if s.Arrived != "" && s.Arrived != s.Values[spaceOf] {
+// as when a trigger has kept the old one, the record must be fetched from where it went. A restore may have lost the move, so it is then the row's own.
+func (s *shadow) checkArrival(known values, epoch uint64) {
+	if s.ArrivedIn != epoch {
+		s.Arrived, s.ArrivedIn = "", 0
+	} else if s.Arrived != "" && s.Arrived != s.Values[spaceOf] {
 		known[spaceOf], s.Arrived = s.Arrived, ""
 	}
 }

@@ -307,7 +307,7 @@ func (w *write) shadowAfter(nextBatch int64) *shadow {
 	s := *w.shadow
 	s.Values, s.Held, s.Falls, s.Removed = maps.Clone(s.Values), maps.Clone(s.Held), maps.Clone(s.Falls), nil
 	if maps.Copy(s.Values, w.values); w.isMove {
-		s.Arrived = w.Space
+		s.Arrived, s.ArrivedIn = w.Space, w.At.Cursor.Epoch
 	}
 	if w.verb == remove && w.Absence != admin.Erased {
 		s.Removed = w.texts

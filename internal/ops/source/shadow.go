@@ -49,8 +49,9 @@ type shadow struct {
 	Held map[string]heldValue `json:"held,omitempty"`
 	// Deferred has, in order, the parts of lost edits that must be sent before anything else.
 	Deferred []deferred `json:"deferred,omitempty"`
-	// Arrived is a space to which somebody has moved the record, and which has been written back.
-	Arrived string `json:"arrived,omitempty"`
+	// Arrived is a space to which somebody has moved the record, and which has been written back. ArrivedIn is the epoch of that.
+	Arrived   string `json:"arrived,omitempty"`
+	ArrivedIn uint64 `json:"arrivedIn,omitempty"`
 	// Falls has the sums that write-back lowered when it last changed them.
 	Falls map[string]bool `json:"falls,omitempty"`
 	// Removed has every column of a row that write-back has deleted, so that it can be put back whole.

@@ -384,3 +384,15 @@ func TestARestoreRepeatsNoMoveThatItsBackupHas(t *testing.T) {
 	w.selects("a", "SELECT crew FROM wo WHERE id = 'j1'")
 	w.settles()
 }
+
+// The move has been written to its row, and the source stops before the stream has brought that back.
+func TestAMoveThatIsLostOnItsWayRoundIsMadeAgain(t *testing.T) {
+	w := newWorld(t)
+	w.startAndStop()
+	dir := w.backUp()
+	w.sql(`UPDATE wo SET crew = 'b' WHERE id = 'j1';
+		UPDATE shapeshift_source.shadows SET data = data::jsonb || jsonb_build_object('arrived', 'd1:b', 'arrivedIn', (SELECT data::jsonb -> 'epoch' FROM shapeshift_source.state)) WHERE id = 'j1'`)
+	w.restore(dir)
+	w.follow(w.source())
+	w.shows("d1:b", "jobs", "j1", fields{"crew": "b"})
+}
