@@ -42,3 +42,7 @@ A child's row is deleted only if the server says that the record is deleted, era
 It stops the source within the process, and leaves real kills to the older random histories. It does not judge who should have won.
 
 Its first 550 or so stories found [a deadlock](bugs/source-copy-waits-for-its-own-waiter.md), [an edit to no space](bugs/source-sends-an-edit-to-no-space.md), [a trim behind a restore](bugs/source-misses-a-trim-behind-a-restore.md), [a forgotten move](bugs/source-forgets-a-move-on-its-way-round.md), and a needless stop for a table whose rows had all been deleted before a rewrite.
+
+## What is left
+
+Of 22 random days of a utility, with a restore in each, 8 had faults. Four of those led to fixes: a missing line for a deleted job, [a deleted child's row](bugs/source-deleted-child-waits-for-a-part.md) and [a repeated move](bugs/source-repeats-a-move-that-was-not-lost.md). In the other four, the cluster refused or held a device's returning edit, over a rule or a move that the source had already repeated. Those were not traced.

@@ -1766,3 +1766,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An unfinished download showed a withheld conflict to the last user](unfinished-download-changes-anothers-conflicts.md)
 - [An upload waited for another user's edit](upload-waits-for-another-users-edit.md)
 - [The download of a part started again under each new index](download-of-a-part-starts-again.md)
+- [A restore lost a move that was on its way round, and the source never made it again](source-forgets-a-move-on-its-way-round.md)
+- [The source missed edits, and losses, if the log was trimmed after a restore](source-misses-a-trim-behind-a-restore.md)
+- [After a restore, the source repeated a move that had not been lost](source-repeats-a-move-that-was-not-lost.md)
+- [After a restore, the source sent an edit to no space, and stopped for good](source-sends-an-edit-to-no-space.md)
