@@ -1770,3 +1770,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The source missed edits, and losses, if the log was trimmed after a restore](source-misses-a-trim-behind-a-restore.md)
 - [After a restore, the source repeated a move that had not been lost](source-repeats-a-move-that-was-not-lost.md)
 - [After a restore, the source sent an edit to no space, and stopped for good](source-sends-an-edit-to-no-space.md)
+- [A backlog of edits made under a wrong lens stalled its space](a-backlog-after-an-amendment-stalls-its-space.md)
+- [Removals from a map with hidden fields stalled its space](removals-from-a-map-with-hidden-fields-stall-its-space.md)

@@ -56,6 +56,14 @@ func (s *step) mayCorrect(f *compiledField, w *lens.Write) bool {
 	return s.IsAmended(w.Slot, 0)
 }
 
+// MayCorrect reports whether a write to a slot may be corrected.
+func (res *Resolver) MayCorrect(slot schema.Slot) bool {
+	if !res.IsAmended(slot, 0) {
+		return false
+	}
+	return res.field(fieldKey{slot: slot, era: res.era(res.revision), version: slot.Version()}).hasPieces(slot)
+}
+
 // hasPieces reports whether a write to a slot may leave some of its base as it was: items, members, or words that merge.
 func (f *compiledField) hasPieces(slot schema.Slot) bool {
 	if f == deletedField {

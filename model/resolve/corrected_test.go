@@ -10,6 +10,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/story"
 )
@@ -177,4 +179,15 @@ func TestAMoveOfItemsThatCannotBeFoundIsAConflict(t *testing.T) {
 			t.Errorf("the depths are %v, with no conflict", doc["cm"])
 		}
 	})
+}
+
+func TestOnlyAnAmendedFieldWithPiecesMayBeCorrected(t *testing.T) {
+	m := newMisreading(`{create: c, fields: {cm: {type: array, of: number}}}`, `{convert: c.cm, to: {m: {type: array, of: number}}, up: 'cm.map(x, x / BY)', down: 'm.map(x, x * BY)'}`, values{"cm": []any{300}})
+	mayCorrect := func() bool { return resolve.New(m.Translator(), nil).MayCorrect(schema.MakeSlot(2, 0)) }
+	if mayCorrect() {
+		t.Error("no lens has been amended yet")
+	}
+	if m.amend("100.0"); !mayCorrect() {
+		t.Error("the lens has been amended")
+	}
 }

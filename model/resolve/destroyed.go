@@ -59,6 +59,7 @@ func (f *compiledField) isApart(own, form int) bool {
 type aftermath struct {
 	*compiledField
 	now, next, implied, impliedNext field.State
+	written                         schema.Slot
 	// wasBlind says that the author had a stand-in on show for more than the one value which she has typed.
 	wasBlind bool
 }
@@ -83,7 +84,7 @@ func (s *step) reportDestroyed(f *compiledField, w *lens.Write, before []lens.Ce
 		}
 		restored = f.Plain(restored, i, back)
 		lost, won = append(lost, lens.Set{Slot: form.ID, Value: encode(back)}), append(won, lens.Set{Slot: form.ID, Value: encode(a.next[i].Value)})
-		losers = append(losers, s.authorsOf(f, i, gone, before)...)
+		losers = append(losers, s.authorsOf(&a, i, gone, before)...)
 	}
 	for _, loser := range losers {
 		if a.wasBlind && loser.IsImport() && s.by.IsImport() && loser.Subject == s.by.Subject { // one source has replaced its own value
@@ -94,7 +95,7 @@ func (s *step) reportDestroyed(f *compiledField, w *lens.Write, before []lens.Ce
 }
 
 func (s *step) aftermathOf(f *compiledField, own int, before []lens.Cell) aftermath {
-	a := aftermath{compiledField: f, now: f.fold(before), next: f.fold(s.claims.cells), implied: f.Initial(), impliedNext: f.Initial()}
+	a := aftermath{compiledField: f, written: f.slots[own].ID, now: f.fold(before), next: f.fold(s.claims.cells), implied: f.Initial(), impliedNext: f.Initial()}
 	for i, slot := range f.slots {
 		if i == own || s.t.Shows(s.by.Version, slot) {
 			a.implied, a.impliedNext = f.Plain(a.implied, i, a.now[i].Value), f.Plain(a.impliedNext, i, a.next[i].Value)
@@ -137,9 +138,17 @@ func (s *step) isRead(f *compiledField, form *lens.Slot) bool {
 
 // authorsOf returns the ops that put some values into a form, which has them after some cells. The last cell's op stands in for any
 // that is no longer known.
-func (s *step) authorsOf(f *compiledField, form int, values items.Leaves, cells []lens.Cell) (authors []lens.Stamp) {
-	after := items.LeavesOf(f.fold(cells)[form].Value)
+func (s *step) authorsOf(a *aftermath, form int, values items.Leaves, cells []lens.Cell) (authors []lens.Stamp) {
+	f := a.compiledField
+	var after items.Leaves
 	for _, past := range slices.Backward(s.pastOf(f, cells)) {
+		wroteAnother := slices.ContainsFunc(past.after, func(c lens.Cell) bool { return c.Op == past.stamp.Op && c.Slot != a.written })
+		if !a.wasBlind && !wroteAnother { // its author could not see the values either
+			after = nil
+			continue
+		} else if after == nil {
+			after = items.LeavesOf(f.fold(past.after)[form].Value)
+		}
 		before := items.LeavesOf(f.fold(past.before)[form].Value)
 		if written := values.Among(after.Without(before)); len(written) > 0 {
 			authors, values = append(authors, past.stamp), values.Without(written)

@@ -136,7 +136,7 @@ func (v *view) expect(work *forecasting, body string, simple map[fieldOf]bool) {
 	for i := range v.op.Writes {
 		slot := v.layout.slot(v.op.Writes[i].Slot)
 		name := fieldOf{n, slot.Field}
-		if slot.Kind == resolve.Plain || slot.Kind != resolve.Delicate && simple[name] {
+		if slot.Kind == resolve.Plain || slot.mayBeCorrected || slot.Kind != resolve.Delicate && simple[name] {
 			continue
 		}
 		h := v.heads.all[name]
