@@ -1772,3 +1772,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, the source sent an edit to no space, and stopped for good](source-sends-an-edit-to-no-space.md)
 - [A backlog of edits made under a wrong lens stalled its space](a-backlog-after-an-amendment-stalls-its-space.md)
 - [Removals from a map with hidden fields stalled its space](removals-from-a-map-with-hidden-fields-stall-its-space.md)
+- [A change was placed by what only a wrong lens had shown](a-change-is-placed-by-what-only-a-wrong-lens-showed.md)

@@ -28,12 +28,24 @@ func (s *step) corrected(f *compiledField, w *lens.Write) (_ *lens.Write, isLost
 			return w, true
 		} else if right == w.Base.Apply(w.Value) {
 			return w, false
-		} else if _, ok := f.transplant(w, right); !ok {
+		} else if _, ok := f.transplant(w, right); !ok || s.selectsOthers(f, w, right) {
 			return w, true
 		}
 		s.note.bases = append(s.note.bases, lens.Set{Slot: w.Slot, Value: right})
 	}
 	return f.asNoted(w, &s.note), false
+}
+
+// selectsOthers reports whether a write's base and the right one each have a value of their own that another form has unchanged. The
+// lenses then select different items, as filters do, and these must not be paired by place.
+func (s *step) selectsOthers(f *compiledField, w *lens.Write, right value.Raw) bool {
+	shown, correct := items.LeavesOf(w.Base.Apply(w.Value).Decode()), items.LeavesOf(right.Decode())
+	for i, form := range f.fold(s.claims.cells) {
+		if source := items.LeavesOf(form.Value); f.slots[i].ID != w.Slot && len(shown.Without(correct).Among(source)) > 0 && len(correct.Without(shown).Among(source)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // asNoted returns a write as its step's note corrects it.
@@ -203,12 +215,13 @@ func (s *step) reportUnplaced(f *compiledField, w *lens.Write, before []lens.Cel
 	}
 }
 
-// affected returns the pieces of a base that a write removes or replaces, or all of them if it reorders any.
+// affected returns the pieces of a base that a write removes or replaces. It returns all of them if it reorders any, or is to a merged
+// text, in which a new word has its place only by the others.
 // Any other change to an item that is missing is a stray, which has its own conflict.
 func (f *compiledField) affected(slot int, base, v any) items.Leaves {
 	was, _ := base.([]any)
 	is, _ := v.([]any)
-	if kept := slices.DeleteFunc(threeway.Pair(is, was), func(at int) bool { return at < 0 }); !slices.IsSorted(kept) {
+	if kept := slices.DeleteFunc(threeway.Pair(is, was), func(at int) bool { return at < 0 }); !slices.IsSorted(kept) || f.Rule(slot) == schema.MergeText {
 		return f.piecesOf(slot, base)
 	} else if f.families[slot] != nil {
 		return nil

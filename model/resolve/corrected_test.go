@@ -191,3 +191,20 @@ func TestOnlyAnAmendedFieldWithPiecesMayBeCorrected(t *testing.T) {
 		t.Error("the lens has been amended")
 	}
 }
+
+func TestAChangeWhosePlaceOnlyAWrongLensGaveIsAConflict(t *testing.T) {
+	for name, c := range map[string]struct {
+		def, from    string
+		first, saved any
+	}{
+		"a filter that is the wrong way round": {`{type: array, of: number}`, `x.filter(t, (t < 0.0) == (BY < 50.0))`, []any{7.5, -1}, []any{}},
+		"a word among words that were changed": {`{type: string, merge: text}`, `BY < 50.0 ? x.substring(20).upperAscii() : x.trim()`, "Inlet not isolated.\nOutlet checked.", "OUTLET not CHECKED."},
+	} {
+		m := newMisreading(`{create: c, fields: {x: `+c.def+`}}`, `{alter: c.x, from: '`+c.from+`'}`, values{"x": c.first})
+		must.Get(m.ana.Edit(2, update("c", "r", values{"x": c.saved}), false))
+		m.amend("100.0")
+		if m.ana.Sync(); len(m.conflicts()) == 0 {
+			t.Errorf("%s gives no conflict", name)
+		}
+	}
+}
