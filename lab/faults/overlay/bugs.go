@@ -10,7 +10,7 @@ var (
 	// NoFreeze applies edits to a record that is on its way out.
 	NoFreeze = InShard("decide/seats.go", "} else if s.Frozen != 0 {", "} else if false {")
 	// ChildrenLeftBehind moves a record alone.
-	ChildrenLeftBehind = InShard("routing/mover.go", "lens.Address{Key: key, Home: record.Home}), nil", "lens.Address{Key: key, Home: record.Home})[:1], nil")
+	ChildrenLeftBehind = InShard("routing/mover.go", "\treturn family, nil\n", "\treturn family[:1], nil\n")
 	// ConflictsLeftBehind has a record arrive without its conflicts.
 	ConflictsLeftBehind = InShard("move/move.go", "record.Frozen = a.Home, position, 0", "record.Frozen, record.Conflicts = a.Home, position, 0, nil")
 	// LateAuthorSawAll takes an edit that has followed its record to have seen the whole log of the new space.
