@@ -1773,3 +1773,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A backlog of edits made under a wrong lens stalled its space](a-backlog-after-an-amendment-stalls-its-space.md)
 - [Removals from a map with hidden fields stalled its space](removals-from-a-map-with-hidden-fields-stall-its-space.md)
 - [A change was placed by what only a wrong lens had shown](a-change-is-placed-by-what-only-a-wrong-lens-showed.md)
+- [After a restore, a refused edit no longer named its rule](held-refusal-does-not-name-its-rule.md)
