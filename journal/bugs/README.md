@@ -1774,3 +1774,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Removals from a map with hidden fields stalled its space](removals-from-a-map-with-hidden-fields-stall-its-space.md)
 - [A change was placed by what only a wrong lens had shown](a-change-is-placed-by-what-only-a-wrong-lens-showed.md)
 - [After a restore, a refused edit no longer named its rule](held-refusal-does-not-name-its-rule.md)
+- [The check of a record's life failed on a hold that it did not know](lifecycle-judge-lacks-the-hold-for-a-move.md)

@@ -36,6 +36,10 @@ const name = ({ tag, user, address }: Addition) => `${user}'s ${tag} on ${addres
 const codesOf = ({ rejected }: Screen) =>
   new Map(rejected.flatMap(({ ops, code }) => tagsOf(ops).map((tag) => [tag, code])));
 
+/** The server holds a contractor's edit whose record a restore has taken out of his space. */
+const awaitsMove = ({ reason }: Rejection) =>
+  /^it is held until .* has yet to be moved here again/.test(reason);
+
 /** Each sum must be made of its own record's ops, each at most once. Returns the sums by address. */
 function judgeSums(ledger: Ledger, who: string, spaces: Spaces): Map<string, number> {
   const totals = new Map<string, number>();
@@ -115,6 +119,10 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
       if (!isDeepStrictEqual(records, ending.spaces[space]))
         ledger.find("a device differs from the server", `${screen.user}, in ${space}`);
 
+    const shown = new Map(rowsOf(screen.spaces));
+    const awaitingMoves = codesOf({ ...screen, rejected: screen.rejected.filter(awaitsMove) });
+    const isTakenByRestore = (op: Addition) =>
+      screen.isContractor && isIn(ledger.unmoved, op) && !shown.has(op.address);
     const grounds: Record<string, (op: Addition) => boolean> = {
       rule_refused: (op) => ledger.isRisky(op.address),
       record_erased: (op) => ledger.isErased(op.address),
@@ -122,13 +130,13 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
       forbidden: (op) =>
         screen.isContractor && (isIn(ledger.cutOff, op) || isIn(ledger.unmoved, op)),
       record_missing: (op) =>
+        (awaitingMoves.has(op.tag) && isTakenByRestore(op)) ||
         ledger
           .family(op.address)
           .some((each) => ledger.on(each).some((x) => x.creates && !counts(x))),
     };
     const codes = codesOf(screen);
     const unmarked = codesOf({ ...screen, rejected: screen.rejected.filter((x) => !x.reapplied) });
-    const shown = new Map(rowsOf(screen.spaces));
     for (const op of ledger.additions.values()) {
       if (op.user !== screen.user || ledger.isErased(op.address)) continue;
       const code = codes.get(op.tag);
