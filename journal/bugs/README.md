@@ -1742,7 +1742,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An upsert dropped every change to the array's items of a record that had moved](upsert-dropped-changes-to-items-of-a-moved-record.md)
 - [The upsert of release 0.3 overwrote a technician's work on a newer node](upsert-of-0.3-overwrote-work.md)
 - [An upsert took a default, a formula's value or a lens's for its last cell](upsert-took-a-default-or-a-formula-for-its-last-cell.md)
-- [A node with a nearly full disk kept erased values](full-node-keeps-erased-values.md)
+- [A node with a nearly full disk keeps erased values](full-node-keeps-erased-values.md)
 - [Saves to a wide record slowed down](saves-to-a-wide-record-slow-down.md)
 - [The correction of a misled write guesses wrongly, in silence](a-corrected-write-guesses-wrongly.md)
 - [To hide a field ends conflicts among those who see it](hiding-a-field-ends-its-conflicts.md)
@@ -1775,3 +1775,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A change was placed by what only a wrong lens had shown](a-change-is-placed-by-what-only-a-wrong-lens-showed.md)
 - [After a restore, a refused edit no longer named its rule](held-refusal-does-not-name-its-rule.md)
 - [The check of a record's life failed on a hold that it did not know](lifecycle-judge-lacks-the-hold-for-a-move.md)
+- [A node with a nearly full disk deleted the last copy of a shard](full-node-deletes-the-last-copy.md)

@@ -66,9 +66,6 @@ func (a *Applier) Run(t replica.Task, fetch Fetcher) (outcome Outcome, err error
 	case replica.Begin:
 		err := a.replace(true, func() error { return nil })
 		return Outcome{Tell: func() { r.Refilled(*t.Base) }}, err
-	case replica.Empty:
-		a.Condemn(replica.ErrStranded)
-		return Outcome{}, a.discard()
 	case replica.Refill:
 		return a.refill(t, fetch)
 	case replica.Answer:

@@ -432,32 +432,34 @@ func TestAShardMovesOffFullDisksWhileWritesWait(t *testing.T) {
 	f.awaitGone(1)
 }
 
-// No erasure reaches such a replica, so it must not keep what it has.
-func TestAFullNodeThatCanNoLongerFollowKeepsNoOldValues(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		t.Run(fmt.Sprint("restarts: ", restarts), func(t *testing.T) {
-			f := newFleet(t, 3, cluster.Config{Shards: 1, LogAge: time.Second})
-			leader, full, _ := f.roles(0)
-			f.write(leader, 3)
-			f.verifyReplicas()
-			f.disks[full].full.Store(true)
-			f.awaitStatus("a full disk", func(s cluster.Status) bool { return s.Nodes[full].Problem == "disk nearly full" })
-			f.write(leader, 1)
-			f.eventually(func() error {
-				if content, _ := readFile(f.disks[full], toyPath(0)); string(content) != "{}" {
-					return errors.New("the full node keeps its state")
+// Its state is stale, but is the best that is left if the other disks are lost.
+func TestAFullNodeThatCanNoLongerFollowKeepsItsCopy(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, LogAge: time.Second})
+	leader, full, third := f.roles(0)
+	f.write(leader, 3)
+	f.verifyReplicas()
+	stored := maps.Clone(f.acked)
+	f.disks[full].full.Store(true)
+	f.awaitStatus("a full disk", func(s cluster.Status) bool { return s.Nodes[full].Problem == "disk nearly full" })
+	for range 2 { // by the second time it has long heard that no log follows on from its state
+		f.write(leader, 1)
+		_, written := f.node(leader).LogRange(0)
+		f.eventually(func() error {
+			for _, i := range []int{leader, third} {
+				if trimmed, _ := f.node(i).LogRange(0); trimmed < written {
+					return errors.New("the log is not yet trimmed")
 				}
-				return nil
-			})
-			if restarts {
-				f.crash(full)
-				f.start(full)
 			}
-			f.write(leader, 1)
-			f.verify()
-			f.disks[full].full.Store(false)
-			f.settle()
-			f.verifyReplicas()
+			return nil
 		})
 	}
+	f.crash(leader, third)
+	f.disks[leader], f.disks[third], f.acked = emptyDisk(), emptyDisk(), stored
+	f.disks[full].full.Store(false)
+	f.start(leader, third)
+	f.eventually(func() error {
+		must.Do(t, f.node(full).Abandon(f.context(), nil))
+		return errors.Join(f.node(0).Ready(), f.node(1).Ready(), f.node(2).Ready())
+	})
+	f.verifyReplicas()
 }

@@ -31,7 +31,7 @@ const (
 
 // A TaskKind is something that the host does with a replica's state machine. Most end in a call of the
 // method that is named here. If one finds damage, the host calls [Replica.Damaged] instead, and passes
-// over all but Refill, Discard, Begin, SetAside and Empty tasks until one of those has replaced the state.
+// over all but Refill, Discard, Begin and SetAside tasks until one of those has replaced the state.
 type TaskKind int
 
 const (
@@ -52,8 +52,6 @@ const (
 	Discard
 	// SetAside keeps a copy of the log, which has the entries after Index and up to Base, and ends in SetAside.
 	SetAside
-	// Empty deletes a state that the replica has given up, until a Refill replaces it. It ends in nothing.
-	Empty
 )
 
 // A Task is one piece of work for a replica's state machine.
@@ -102,9 +100,6 @@ type state struct {
 }
 
 type flushPoint struct{ handed, command uint64 }
-
-// ErrStranded is the damage of a state that has been given up on a full disk.
-var ErrStranded = errors.New("the disk was too full to follow the shard, so its old state has been deleted")
 
 // ErrOverruled is the damage of a state that has been overruled.
 var ErrOverruled = errors.New("a majority of the replicas hold other records")
@@ -337,9 +332,6 @@ func (r *Replica) tickState() {
 		r.needed = max(r.needed, r.due)
 	}
 	needs, hasRoom := !r.sound || r.needed > r.head.Commit || outrun, !c.conditions.Full || r.Group == placement.Directory
-	if !hasRoom {
-		r.giveUpStaleState()
-	}
 	if !needs || !hasRoom || r.refilling || r.settingAside || c.now < r.refillAt || r.sound && c.replacing >= maxReplacing {
 		return
 	}
@@ -361,16 +353,6 @@ func (r *Replica) tickState() {
 		r.task(Task{Kind: Refill, Source: sources[r.refills%len(sources)], Index: max(r.needed, r.log.base.Index, genesis.Index)})
 	}
 	r.refills++
-}
-
-// giveUpStaleState deletes a state that no log follows on from, and that there is no room to replace. No erasure can reach it, so it would
-// keep erased values for as long as the disk is full (P18). Its own log has those too, and only a sound replica trims that, so that goes first.
-func (r *Replica) giveUpStaleState() {
-	isStranded := r.sound && !r.refilling && r.needed > r.head.Commit
-	if isStranded && r.phase == running && r.log.base.Index >= r.command && r.log.base.Applied > 0 {
-		r.Damaged(ErrStranded)
-		r.task(Task{Kind: Empty})
-	}
 }
 
 // RefillAdvanced says that the copy under way has gone on from the state at a later index. So the leader need not keep
