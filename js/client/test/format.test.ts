@@ -5,7 +5,7 @@ import { open } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { FORMAT } from "../src/store/layout.js";
 import { startCluster } from "./support/cluster.js";
-import { intercept, launch, until } from "./support/device.js";
+import { intercept, launch } from "./support/device.js";
 import { fernhollow, MIGRATIONS } from "./support/schemas.js";
 
 async function contentsOf(storage) {
@@ -78,5 +78,5 @@ test("a full store of format 5 connects, since to sign in as the same user needs
   onTestFinished(stop);
   await launch(1, { storage: full, url });
   const office = await launch(1, { url });
-  await until(office.db, () => !!office.inspections.get("a"));
+  await expect.poll(() => office.inspections.get("a"), { timeout: 60_000 }).toBeDefined();
 });
