@@ -24,7 +24,10 @@ func (c *Client) inherit() error {
 // adoptEdits gives the user the edits that were made with none. If the device has connected so, they are that subject's.
 func (c *Client) adoptEdits() {
 	theirs, hasConnected := c.identity.Subjects[""]
-	if own := c.identity.Subjects[c.config.User]; c.config.User == "" || hasConnected && (own == "" || own != theirs) {
+	own, isKnown := c.identity.Subjects[c.config.User]
+	// The empty subject names nobody. Its edits wait for another launch with no user, unless the device has been handed on and will have none.
+	isHeir := isKnown && own == theirs && (own != "" || c.identity.Holder != "")
+	if c.config.User == "" || hasConnected && !isHeir {
 		return
 	}
 	edits := c.editsWhere(func(e *Edit) bool { return e.notes.User == "" })

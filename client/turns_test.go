@@ -132,3 +132,21 @@ func TestALookUpTakesNoAnswerFromAnotherCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestEditsWithNoUserGoToTheNextAfterASignOutIfTheServerChecksNoTokens(t *testing.T) {
+	storage := NewMemory()
+	c := tabletOf(t, storage, "") // it has been welcomed with no subject
+	must.Get(c.Space(here).Create("jobs", "a", nil))
+	must.Get(c.SignOut(false))
+	for _, user := range []struct {
+		name, subject string
+		inherits      int
+	}{{"bo", "bo", 0}, {"ana", "", 1}} {
+		c = tabletOf(t, storage, user.name)
+		counts(t, c, "0 pending, 0 rejected, 0 aside, 0 conflicts") // until the user's subject is known
+		must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: firstEpoch, Subject: user.subject}))
+		if pending := len(c.Pending()); pending != user.inherits {
+			t.Errorf("a user with the subject %q has %d pending edits, want %d", user.subject, pending, user.inherits)
+		}
+	}
+}

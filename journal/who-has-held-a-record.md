@@ -49,3 +49,7 @@ The edit is then refused and kept, and an admin can apply it.
 - The scopes have changed more than eight times since, or an amendment has changed what the record's history reads as.
 - The record has moved to another space, and her token has changed too. Leases are not carried with a move.
 - The record's history has expired.
+
+**Review.** A model that had not written the week of trust tried it on real nodes. It takes no changed app to use it: the SDK's `create` with the id of a job that she has never held overwrites that job, after a restore and after the upgrade.
+After the upgrade that includes jobs which were made between the upgrade and her first return, since a space does not know when it was upgraded. A user whom the space first met after the upgrade was refused.
+To refuse only such creates would stop no changed app, and any shorter trust holds confirmed work again, so neither was changed.

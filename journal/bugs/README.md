@@ -1776,3 +1776,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, a refused edit no longer named its rule](held-refusal-does-not-name-its-rule.md)
 - [The check of a record's life failed on a hold that it did not know](lifecycle-judge-lacks-the-hold-for-a-move.md)
 - [A node with a nearly full disk deleted the last copy of a shard](full-node-deletes-the-last-copy.md)
+- [A copied reference never counted as uploaded once its job had left her](copied-reference-never-counts-as-uploaded.md)
+- [A sign-out stranded the work of a Go app that has no tokens](go-sign-out-strands-work-with-no-user.md)

@@ -11,3 +11,5 @@
 **Test.** `TestALaunchThatNamesNoUserIsThatOfWhoeverWasLastHandedTheDevice` in `client`.
 
 **Cost.** An app that signs out and relaunches must call `SetUser` or give `Config.User`.
+
+**Review.** A model that had not written the fix followed each way in which a launch can begin. Nothing leads back to the unnamed user, so that user's edits depend on being inherited, and [with no tokens they were not](go-sign-out-strands-work-with-no-user.md).

@@ -11,3 +11,6 @@
 **Test.** `js/client/test/turns.test.ts`.
 
 **Cost.** Nothing.
+
+**Review.** A model that had not written the fix had three users take turns at one tablet of the SDK, two with parts and one with the whole, over a link that was cut in mid-download, with photos, conflicts, sign-outs and relaunches.
+In five runs of 90 steps, two of them on a store that release 0.4 had begun, nobody saw another's job or a hidden price, every photo and edit arrived as its author's, and each user was told of her own conflicts.

@@ -1,7 +1,7 @@
 // Fetching files. Downloads take turns on one connection, a few round trips each, so a large file does not
 // hold up a small one.
 
-import { FILES } from "../store/layout.js";
+import { FILES, READERS } from "../store/layout.js";
 import { PART_BYTES, type Copies, type File } from "./copies.js";
 import { Failure, Pipe } from "./pipe.js";
 import type { Host } from "./types.js";
@@ -41,6 +41,20 @@ export class Downloads {
         failure = refusal;
     }
     throw failure;
+  }
+
+  /**
+   * Reports whether a space of which the device holds a part has a file that `locate` cannot see there, since no record of the part names it.
+   * Only the start of an upload tells, and that needs no bytes.
+   */
+  async isWithheld({ ref }: File, space: string): Promise<boolean> {
+    if (!this.host.store.rows.get(READERS, space)?.isScope) return false;
+    try {
+      return !!(await this.pipe.ask({ put: ref, space })).stored;
+    } catch (error) {
+      if (error instanceof Failure && error.passing) this.pipe.fail(error);
+      throw error;
+    }
   }
 
   /** Returns the id of the copy to download into, which may have been begun before. */

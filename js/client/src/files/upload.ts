@@ -47,6 +47,8 @@ export interface Neighbours {
   sleep(ms: number): Promise<void>;
   /** Downloads a file that a space lacks from one that has it. It returns nothing if there is no need. */
   borrow(file: File, lacking: string): Promise<string | undefined>;
+  /** Reports whether a space has a file that the user may not download from it. */
+  isWithheld(file: File, space: string): Promise<boolean>;
 }
 
 export class Uploads {
@@ -213,11 +215,12 @@ export class Uploads {
     const { restores } = device(this.host.store.rows);
     const erasures = this.host.store.rows.get(COUNTERS, "erasures");
     // One user may save a form that another began. And an edit may only repeat a reference, or bring one over from another space.
-    const unlessRepeated = (error: Failure) => {
-      if (!repeats || error.code !== "not_arrived") throw error;
+    const unlessNeedless = async (error: Failure) => {
+      if (error.code !== "not_arrived" || !(repeats || (await neighbours.isWithheld(file, space))))
+        throw error;
     };
     const id =
-      copies.whole(file, true) ?? (await neighbours.borrow(file, space).catch(unlessRepeated));
+      copies.whole(file, true) ?? (await neighbours.borrow(file, space).catch(unlessNeedless));
     if (user !== this.host.credentials.user) return;
     const onProgress = (done: number) => {
       const state = this.underWay.get(key);
