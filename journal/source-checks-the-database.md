@@ -37,3 +37,5 @@ The first plan was to pin the zone and the style of dates for the whole connecti
 ## What was run
 
 The stories that showed the bugs pass on PostgreSQL 18. Twenty of them, which are those about the database's set-up, also pass on PostgreSQL 14.
+
+**Review.** A model that had not written this tried roles with few rights, upgrades from 0.4, rewrites, and a fast shutdown of PostgreSQL while the cluster was down, which did not hang. It found [an upgrade before a refusal](bugs/source-upgrades-before-it-refuses.md), [a delete with no proof](bugs/source-trusts-a-table-that-it-unpublished.md) and [a table that stayed published](bugs/source-leaves-a-table-published.md). Two costs are left that 0.4 did not have. After a rewrite, such as `VACUUM FULL`, both directions wait for every open transaction that has written. And to delete a child's row needs the right to read all of its columns, and the tables that refer to it. Without that, the row is listed.

@@ -46,3 +46,5 @@ Its first 550 or so stories found [a deadlock](bugs/source-copy-waits-for-its-ow
 ## What is left
 
 Of 22 random days of a utility, with a restore in each, 8 had faults. Four of those led to fixes: a missing line for a deleted job, [a deleted child's row](bugs/source-deleted-child-waits-for-a-part.md) and [a repeated move](bugs/source-repeats-a-move-that-was-not-lost.md). In the other four, the cluster refused or held a device's returning edit, over a rule or a move that the source had already repeated. Those were not traced.
+
+**Review.** A model that had not written this played some twenty stories on real processes, and several on release 0.4 too. A comparison changed no row of seventeen columns of many types, nulls and empty values among them. Sums counted once through an upgrade, a start as new, and restores with moves and with a space that the backup lacked. Rows of deleted parents stayed. It found that [a second restore overwrote rows](bugs/source-second-restore-overwrites-rows.md). Two finds are left. If the cluster has ever been restored, a sum that is lowered while the source is being upgraded is listed as `restored`, and waits for its line to be deleted. A column that is added for a sum, and filled with the records' figures, doubles them, as in 0.4. To write it over the record would be worse, since a default of 0 would then erase the field's figures.

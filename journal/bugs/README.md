@@ -1778,3 +1778,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A node with a nearly full disk deleted the last copy of a shard](full-node-deletes-the-last-copy.md)
 - [A copied reference never counted as uploaded once its job had left her](copied-reference-never-counts-as-uploaded.md)
 - [A sign-out stranded the work of a Go app that has no tokens](go-sign-out-strands-work-with-no-user.md)
+- [A table that the source no longer followed stayed published, and its updates could fail](source-leaves-a-table-published.md)
+- [A second restore made the source write a backup's values over the database's](source-second-restore-overwrites-rows.md)
+- [After an upgrade, the source deleted the records of a table that was truncated while it was not published](source-trusts-a-table-that-it-unpublished.md)
+- [The source upgraded its schema and then refused the tables, so that neither release ran](source-upgrades-before-it-refuses.md)

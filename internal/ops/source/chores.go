@@ -74,7 +74,7 @@ func (r *session) emit(ctx context.Context, barrier string) error {
 }
 
 func (r *session) measure(ctx context.Context) error {
-	if r.isNew {
+	if r.isNew || r.isOld() {
 		return nil
 	}
 	err := r.conn.QueryRow(ctx, r.sql(`SELECT (SELECT count(*) FROM @.problems WHERE reason <> ''), pg_total_relation_size('@.journal'),

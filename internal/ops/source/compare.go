@@ -18,9 +18,9 @@ type comparison struct {
 	*session
 	name  string // of the space
 	leads leads
-	// lines keep the rows that are in doubt. Only the comparison that ends a copy has any.
-	lines     []problem
-	endsACopy bool
+	// lines keep the rows that are in doubt. Only a comparison that ends a copy, or keeps all that differ, has any.
+	lines               []problem
+	endsACopy, keepsAll bool
 	// left has the tables that it has yet to read, and after says how far it has read the first. It has seen some ids of each.
 	left  mapping
 	after string
@@ -183,7 +183,7 @@ func (c *comparison) compareRecords(ctx context.Context, t *table, records []sho
 		case hasNoRow && c.endsACopy && !isWaiting && c.isNewToWriteBack(t):
 			c.lines = append(c.lines, t.lackOfRow(k))
 		case !t.writesBack() || !c.differs(t, row, s):
-		case c.endsACopy && !isWaiting && c.mayHaveOldLosses():
+		case c.keepsAll || c.endsACopy && !isWaiting && c.mayHaveOldLosses():
 			c.lines = append(c.lines, t.lossOf(k, row))
 		case t.shape.List != nil:
 			c.leads.add(k, lead{Space: c.name, Parent: s.place})

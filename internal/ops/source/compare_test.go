@@ -291,3 +291,35 @@ func TestALogThatIsTrimmedAfterARestoreHidesNeitherWorkNorLosses(t *testing.T) {
 	w.passes()
 	w.selects("hers restored", "SELECT status, kind FROM wo JOIN shapeshift_source.problems USING (id) WHERE id = 'j1'")
 }
+
+func TestASecondRestoreTakesNothingFromTheRows(t *testing.T) {
+	for _, hasReturned := range []bool{true, false} {
+		t.Run(fmt.Sprint("her device has returned: ", hasReturned), func(t *testing.T) {
+			w := newWorld(t)
+			stop := w.start()
+			const row, lines = "SELECT status, minutes FROM wo WHERE id = 'j1'", "SELECT detail FROM shapeshift_source.problems WHERE id = 'j1' AND kind = 'restored'"
+			restore := func(dir string) {
+				stop()
+				w.restore(dir)
+				stop = w.follow(w.source())
+			}
+			ana, older := w.device(1), w.backUp()
+			must.Get(ana.Space("d1:a").Increment("jobs", "j1", "minutes", 90))
+			w.sync(ana)
+			newer := w.backUp()
+			must.Get(ana.Space("d1:a").Update("jobs", "j1", fields{"status": "closed"}))
+			w.sync(ana)
+			w.selects("closed 100", row)
+			restore(newer)
+			w.selects(`{"status":"closed"}`, lines)
+			if hasReturned {
+				w.sync(ana)
+				w.selects("", lines)
+			}
+			restore(older)
+			w.selects(`{"minutes":100,"status":"closed"}`, lines)
+			w.passes()
+			w.selects("closed 100", row)
+		})
+	}
+}

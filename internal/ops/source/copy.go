@@ -32,6 +32,34 @@ func (m mapping) marks() map[string]mark {
 	return marks
 }
 
+// markUnpublished gives an empty mark to each table that has records and no mark, if it is not published: the slot may lack its TRUNCATE.
+func (r *session) markUnpublished(ctx context.Context) error {
+	if r.state.Confirmed == 0 {
+		return nil
+	}
+	marks := map[string]mark{}
+	for _, t := range r.tables {
+		if t.publication != "" {
+			continue
+		} else if hadRows, err := r.hadRows(ctx, t); err != nil {
+			return err
+		} else if hadRows {
+			marks[t.shape.Name] = mark{}
+		}
+	}
+	if maps.Copy(marks, r.state.Marks); len(marks) == len(r.state.Marks) {
+		return nil
+	}
+	r.state.Marks = marks
+	return r.saveOrCreate(ctx)
+}
+
+// hadRows reports whether the shadows have any row of a table.
+func (db *store) hadRows(ctx context.Context, t *table) (hadRows bool, _ error) {
+	err := db.conn.QueryRow(ctx, db.sql(`SELECT EXISTS (SELECT FROM @.shadows WHERE "table" = $1 AND strpos(data, $2) > 0)`), t.name, liveInJSON).Scan(&hadRows)
+	return hadRows, err
+}
+
 // checkCopy tries all that a copy needs of either side, and changes nothing.
 func (r *session) checkCopy(ctx context.Context) error {
 	for _, t := range r.tables {
@@ -59,6 +87,8 @@ func (r *session) copyTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if err := r.skipEarlierEdits(ctx, heads); err != nil {
+		return err
+	} else if err := r.noteForgotten(ctx, heads); err != nil {
 		return err
 	} else if err := r.findRecords(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
@@ -200,9 +230,7 @@ func (c *copying) count(ctx context.Context) error {
 		if c.total += count; count > 0 || !t.hasPartitions || !c.hasNewFiles(t) {
 			continue
 		}
-		var hadRows bool
-		query := c.sql(`SELECT EXISTS (SELECT FROM @.shadows WHERE "table" = $1 AND strpos(data, $2) > 0)`)
-		if err := c.conn.QueryRow(ctx, query, t.name, liveInJSON).Scan(&hadRows); err != nil {
+		if hadRows, err := c.hadRows(ctx, t); err != nil {
 			return err
 		} else if hadRows {
 			return errTruncated(t, "has been truncated or emptied")

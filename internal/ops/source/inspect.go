@@ -31,14 +31,14 @@ func findTable(ctx context.Context, conn *pgx.Conn, flag string, version *schema
 			flag, version.Number, collection, strings.Join(version.Collections(), ", "))
 	}
 	var key []string
-	var isDeferrable, hasHeirs bool
+	var isDeferrable, hasHeirs, isWhole bool
 	// A name means what it does in SQL. Failing that, it is tried as it is spelled.
 	err := conn.QueryRow(ctx, `SELECT c.oid, format('%I.%I', n.nspname, c.relname),
 			ARRAY(SELECT attname::text FROM unnest((i.indkey::int2[])[:i.indnkeyatts - 1]) WITH ORDINALITY k(number, at) JOIN pg_attribute ON attrelid = c.oid AND attnum = number ORDER BY at),
-			c.relkind = 'p', i.indimmediate IS FALSE, c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+			c.relkind = 'p', i.indimmediate IS FALSE, c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid), c.relreplident = 'f'
 		FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indisprimary
 		WHERE c.oid = coalesce(CASE WHEN $1 !~ '\s' OR $1 ~ '"' THEN to_regclass($1) END, to_regclass($2)) AND c.relkind IN ('r', 'p') AND c.relpersistence = 'p'`,
-		name, pgx.Identifier(strings.SplitN(name, ".", 2)).Sanitize()).Scan(&t.oid, &t.name, &key, &t.hasPartitions, &isDeferrable, &hasHeirs)
+		name, pgx.Identifier(strings.SplitN(name, ".", 2)).Sanitize()).Scan(&t.oid, &t.name, &key, &t.hasPartitions, &isDeferrable, &hasHeirs, &isWhole)
 	switch {
 	case err == pgx.ErrNoRows:
 		return nil, refuse("--table %s: the database has no table %s. A view, or a table that is unlogged, cannot be followed", flag, name)
@@ -49,8 +49,12 @@ func findTable(ctx context.Context, conn *pgx.Conn, flag string, version *schema
 	case len(key) == 0:
 		return nil, unpublishable{t.name, refuse("%s has no primary key, from which its records would get their ids. Add one", t.name)}
 	case isDeferrable:
-		return nil, unpublishable{t.name, refuse("the primary key of %s is deferrable, so two rows can share a key within a transaction, "+
-			"and a change would not say which it is to. Make the key NOT DEFERRABLE", t.name)}
+		err := refuse("the primary key of %s is deferrable, so two rows can share a key within a transaction, "+
+			"and a change would not say which it is to. Make the key NOT DEFERRABLE", t.name)
+		if isWhole && !t.hasPartitions { // its updates succeed, and release 0.4 may still be following it
+			return nil, err
+		}
+		return nil, unpublishable{t.name, err}
 	}
 	if t.all, err = findColumns(ctx, conn, t.oid); err != nil {
 		return nil, err

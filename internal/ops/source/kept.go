@@ -26,6 +26,11 @@ func (r *session) noteLosses(ctx context.Context, name string, kept model.Cursor
 	if last, _ := model.ParseCursor(r.space(name).Cursor); shared > last.Position { // the log no longer shows where the two histories part
 		shared = 0
 	}
+	if shared < r.space(name).ForgottenUpTo {
+		if err := r.listDifferences(ctx, name); err != nil {
+			return err
+		}
+	}
 	keys, err := r.queryKeys(ctx, `SELECT "table", id FROM @.written WHERE space = $1 AND position > $2 AND "table" = ANY($3)`, name, shared, r.tables.names())
 	all := shadows{}
 	if err == nil {

@@ -89,3 +89,48 @@ func TestThePreviousReleasesWaitingEditsCountOnce(t *testing.T) {
 	w.selects("hers  101; j1 his 10", "SELECT id, status, minutes FROM wo WHERE id IN ('hers', 'j1') ORDER BY id")
 	w.selects("restored", "SELECT kind FROM shapeshift_source.problems WHERE id = 'j1'")
 }
+
+func TestThePreviousReleaseGoesOnIfItsSetUpIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.sql("ALTER TABLE part DROP CONSTRAINT part_pkey, ADD PRIMARY KEY (id) DEFERRABLE, REPLICA IDENTITY FULL")
+	w.startPrevious()()
+	w.refuses(w.source(), "NOT DEFERRABLE")
+	w.selects("1 2", "SELECT data::jsonb -> 'format', (SELECT count(*) FROM pg_publication_tables) FROM shapeshift_source.state")
+	w.startPrevious()
+}
+
+func TestThePreviousReleasesTableIsNotTrustedOnceItHasBeenUnpublished(t *testing.T) {
+	w := newWorld(t)
+	w.startPrevious()()
+	w.sql("ALTER TABLE part DROP CONSTRAINT part_pkey")
+	w.refuses(w.source(), "has no primary key")
+	w.sql("TRUNCATE part; ALTER TABLE part ADD PRIMARY KEY (id)")
+	for range 2 { // it is published again at the first start
+		w.refuses(w.source(), "while it was not published")
+	}
+	w.shows("d1:a", "jobs.parts", "p1", fields{"qty": 2})
+}
+
+func TestThePreviousReleasesRowsAreKeptWhenItsBackupIsRestoredAgain(t *testing.T) {
+	w := newWorld(t)
+	stop := w.startPrevious()
+	const minutes, line = "SELECT minutes FROM wo WHERE id = 'j1'", "SELECT kind FROM shapeshift_source.problems WHERE id = 'j1' AND reason <> ''"
+	ana, dir := w.device(1), w.backUp()
+	must.Get(ana.Space("d1:a").Increment("jobs", "j1", "minutes", 90))
+	w.sync(ana)
+	w.selects("100", minutes)
+	w.restore(dir)
+	w.selects("restored", line)
+	w.sync(ana)
+	w.selects("", line)
+	stop()
+	stop = w.follow(w.source())
+	w.hears("following")
+	stop()
+
+	w.restore(dir)
+	w.follow(w.source())
+	w.selects("restored", line)
+	w.passes()
+	w.selects("100", minutes)
+}

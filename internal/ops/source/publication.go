@@ -49,7 +49,7 @@ func (r *session) publicationOf(ctx context.Context, t *table) (mark string, _ e
 // publish leaves alone a publication that will do, so that the tables' owner can make it for the source.
 func (r *session) publish(ctx context.Context) (err error) {
 	if r.tables.find(func(t *table) bool { return t.publication == "" }) == nil {
-		return nil
+		return r.withdrawOthers(ctx)
 	}
 	options := "publish_via_partition_root"
 	if r.release >= generatedSince {
@@ -66,6 +66,22 @@ func (r *session) publish(ctx context.Context) (err error) {
 		return refuse("%s cannot be published as a table of its own. Give --table either a partitioned table or its partitions, and not both", t.name)
 	}
 	return nil
+}
+
+// withdrawOthers takes out the tables that are not followed, since nothing would notice if one became unsafe to publish.
+func (r *session) withdrawOthers(ctx context.Context) error {
+	var others []string
+	err := r.conn.QueryRow(ctx, `SELECT ARRAY(SELECT format('%I.%I', nspname, relname) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+		JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE pubname = $1 EXCEPT SELECT unnest($2::text[]))`, r.Name, r.tables.names()).Scan(&others)
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	statement := fmt.Sprintf("ALTER PUBLICATION %s DROP TABLE %s", r.schema, strings.Join(others, ", "))
+	if _, err = r.conn.Exec(ctx, statement); isFinal(err) {
+		r.Observer.Say("the publication has tables that are not followed, and so not checked. Have its owner run: " + statement)
+		return nil
+	}
+	return err
 }
 
 func (r *session) withdraw(ctx context.Context, table string) error {

@@ -3,22 +3,33 @@ package source
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 )
 
-// carryOverNames files all that is known of each collection's rows under the name that its table has now.
-func (r *session) carryOverNames(ctx context.Context) error {
+// renameFields gives some of [mapping.fields] the present names of their tables, and returns those by their former names.
+func (r *session) renameFields(fields []string) map[string]string {
 	names := map[string]string{}
-	for i, field := range r.state.Fields {
+	for i, field := range fields {
 		for _, t := range r.tables {
 			if path, former, _ := strings.Cut(field, fieldFrom); t.fills(path) && former != t.name {
-				names[former], r.state.Fields[i] = t.name, path+fieldFrom+t.name
+				names[former], fields[i] = t.name, path+fieldFrom+t.name
 			}
 		}
 	}
+	return names
+}
+
+// carryOverNames files all that is known of each collection's rows under the name that its table has now.
+func (r *session) carryOverNames(ctx context.Context) error {
+	fields := slices.Clone(r.state.Fields)
+	names := r.renameFields(fields)
 	if len(names) == 0 {
 		return nil
+	} else if err := r.upgrade(ctx); err != nil {
+		return err
 	}
+	r.state.Fields = fields
 	return r.inTransaction(ctx, func(c *commit) error {
 		for _, table := range []string{"shadows", "written", "problems", "kept"} {
 			// By way of names that no table has, since two may have been swapped.

@@ -288,13 +288,25 @@ func blame(err error) error {
 func (c *commit) saveWritten(writes []*write) {
 	all := shadows{}
 	var keys []key
-	var spaces []string
-	var positions []uint64
+	var written []*candidate
 	for _, w := range writes {
-		all[w.key], keys = w.shadowAfter(c.state.Batches+1), append(keys, w.key)
-		spaces, positions = append(spaces, w.Space), append(positions, w.At.Cursor.Position)
+		all[w.key], keys, written = w.shadowAfter(c.state.Batches+1), append(keys, w.key), append(written, w.candidate)
 	}
 	c.saveShadows(all, keys)
+	c.savePositions(written)
+}
+
+// savePositions notes where some records had values that their rows now have, so that a restore to an earlier point lists those rows.
+func (c *commit) savePositions(candidates []*candidate) {
+	if len(candidates) == 0 {
+		return
+	}
+	var keys []key
+	var spaces []string
+	var positions []uint64
+	for _, seen := range candidates {
+		keys, spaces, positions = append(keys, seen.key), append(spaces, seen.Space), append(positions, seen.At.Cursor.Position)
+	}
 	tables, ids := c.columnsOf(keys)
 	c.queue(`INSERT INTO @.written SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[])
 		ON CONFLICT ("table", id) DO UPDATE SET space = excluded.space, position = excluded.position`, tables, ids, spaces, positions)

@@ -207,3 +207,13 @@ func TestATransactionAcrossManySpacesIsOneEditInEach(t *testing.T) {
 		w.awaits(900, func() any { return strings.Count(w.lastEdits(space, 1)[0], "closed") })
 	}
 }
+
+func TestATableThatIsNoLongerFollowedLeavesThePublication(t *testing.T) {
+	w := newWorld(t)
+	w.startAndStop()
+	s := w.only("wo=jobs")
+	s.Spaces, s.CopyAgain = []string{"d1:{crew}"}, true
+	w.follow(s)
+	w.selects("wo", "SELECT tablename FROM pg_publication_tables")
+	w.sql("ALTER TABLE part DROP CONSTRAINT part_pkey; UPDATE part SET qty = 3")
+}

@@ -165,6 +165,8 @@ func (r *session) start(ctx context.Context) error {
 	if !r.state.IsCopied {
 		if err := r.checkCopy(ctx); err != nil {
 			return err
+		} else if err := r.markUnpublished(ctx); err != nil {
+			return err
 		} else if err := r.publish(ctx); err != nil {
 			return err
 		}

@@ -112,6 +112,8 @@ type space struct {
 	Cursor string `json:"cursor,omitempty"`
 	// IsOlder says that the space had edits before the source began.
 	IsOlder bool `json:"isOlder,omitempty"`
+	// ForgottenUpTo is a position up to which the table named written may lack rows, since release 0.4 dropped them at a restore.
+	ForgottenUpTo uint64 `json:"forgottenUpTo,omitempty"`
 	// IsInDoubt says that the feed has told of changes which it could not name, and doubts counts how often in this attempt.
 	IsInDoubt bool `json:"isInDoubt,omitempty"`
 	doubts    int
@@ -205,15 +207,17 @@ func (db *store) load(ctx context.Context) error {
 	}
 	rows, _ := db.conn.Query(ctx, db.sql("SELECT name, data FROM @.spaces"))
 	_, err := pgx.ForEachRow(rows, []any{&name, &data}, func() error { return json.Unmarshal([]byte(data), db.space(name)) })
-	if err == nil && db.state.Format < storeFormat {
-		return db.upgrade(ctx)
+	if err == nil && db.isOld() {
+		return db.completeState(ctx)
 	}
 	return err
 }
 
-// saveOrCreate stores the state. A source makes its schema only once nothing is left to refuse.
+// saveOrCreate stores the state. A source makes or upgrades its schema only once nothing is left to refuse.
 func (db *store) saveOrCreate(ctx context.Context) error {
-	if !db.isNew {
+	if db.isOld() {
+		return db.upgrade(ctx)
+	} else if !db.isNew {
 		return db.saveNow(ctx)
 	}
 	db.isNew = false

@@ -8,6 +8,8 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/segmentio/encoding/json"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 )
 
 // toFormat2 is what release 0.5 has added to the layout. The key lets the state be updated in a database that is published whole.
@@ -19,9 +21,9 @@ const toFormat2 = `ALTER TABLE @.state ADD is_only boolean PRIMARY KEY DEFAULT t
 	INSERT INTO @.kept SELECT p."table", p.id, parent FROM @.problems p JOIN @.shadows s ON s."table" = p."table" AND s.id = p.id
 		WHERE kind = 'restored' AND parent IS NOT NULL AND strpos(data, '"$parent":') = 0`
 
-// upgrade brings a store of format 1 up to date. That did not store the slot's position, so the slot is believed this once.
+// completeState adds what format 1 lacks, and stores nothing. That did not have the slot's position, so the slot is believed this once.
 // Its signature is of another form, so the tables are then compared with their shadows.
-func (db *store) upgrade(ctx context.Context) error {
+func (db *store) completeState(ctx context.Context) error {
 	var position string
 	err := db.conn.QueryRow(ctx, "SELECT coalesce((SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = $1), '0/0')::text", db.slot).Scan(&position)
 	if err != nil {
@@ -33,7 +35,18 @@ func (db *store) upgrade(ctx context.Context) error {
 	} else if db.state.Confirmed == 0 { // so that the slot is missed
 		db.state.Confirmed = 1
 	}
-	db.state.Format, db.state.System = storeFormat, db.system
+	db.state.System = db.system
+	return nil
+}
+
+func (db *store) isOld() bool { return db.state.Format < storeFormat }
+
+// upgrade brings a store of format 1 up to date. Release 0.4 then refuses it, so this waits until the tables have been checked.
+func (db *store) upgrade(ctx context.Context) error {
+	if !db.isOld() {
+		return nil
+	}
+	db.state.Format = storeFormat
 	return db.inTransaction(ctx, func(c *commit) error {
 		c.saveState()
 		if _, err := db.conn.Exec(ctx, db.sql(toFormat2)); err != nil {
@@ -80,6 +93,32 @@ func (c *commit) upgradeFromJournal(ctx context.Context) error {
 		s.holdOnlyLaterChanges(lost)
 	}
 	c.saveShadows(rows, waiting)
+	return err
+}
+
+// noteForgotten sets [space.ForgottenUpTo], if a copy is the first since release 0.4 and the cluster has been restored.
+func (r *session) noteForgotten(ctx context.Context, heads map[string]string) error {
+	if !r.tables.writesBack() || !r.mayHaveOldLosses() {
+		return nil
+	}
+	for name, cursor := range heads {
+		at, err := model.ParseCursor(cursor)
+		if err != nil {
+			return err
+		}
+		r.space(name).ForgottenUpTo = max(r.space(name).ForgottenUpTo, at.Position)
+	}
+	c := r.begin()
+	c.saveSpaces(slices.Collect(maps.Keys(heads)))
+	return c.do(ctx)
+}
+
+// listDifferences keeps each row of a restored space that differs from its record, since any of them may have the only copy of some work.
+func (r *session) listDifferences(ctx context.Context, space string) (err error) {
+	c := r.newComparison(space)
+	for c.keepsAll = true; len(c.left) > 0 && err == nil; {
+		err = c.step(ctx)
+	}
 	return err
 }
 

@@ -150,6 +150,7 @@ func (r *session) waitsOfItems(ctx context.Context, candidates []*candidate) ([]
 // updateLines makes the problems of a round's rows say how those now stand.
 func (r *session) updateLines(c *commit, decisions []*decision, waits []problem) {
 	var lines []problem
+	var returned []*candidate // another restore may lose those values again
 	ended := map[problemKind][]key{}
 	for _, d := range decisions {
 		if d.mustWait {
@@ -166,6 +167,9 @@ func (r *session) updateLines(c *commit, decisions []*decision, waits []problem)
 		if d.isListed && (d.Record == nil || d.lead.names(lifeOf) && d.table.writesBack()) {
 			ended[noRow] = append(ended[noRow], d.key)
 		}
+		if len(d.kept) < len(d.lost) {
+			returned = append(returned, d.candidate)
+		}
 		if d.lost != nil && len(d.kept) == 0 {
 			ended[restored] = append(ended[restored], d.key)
 		} else if len(d.kept) < len(d.lost) {
@@ -176,6 +180,7 @@ func (r *session) updateLines(c *commit, decisions []*decision, waits []problem)
 			c.saveShadows(shadows{d.key: d.shadow}, []key{d.key})
 		}
 	}
+	c.savePositions(returned)
 	waiting := joinWaits(waits)
 	for _, d := range decisions {
 		if _, isWaiting := waiting[d.key]; !isWaiting {
