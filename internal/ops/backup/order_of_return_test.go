@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -326,6 +327,35 @@ func TestARestoreChangesNoHistoryOfMovesAndHandovers(t *testing.T) {
 				orders = append(orders, strings.Join(people, " "))
 			}
 			f.endsAlike(nil, orders...)
+		})
+	}
+}
+
+func TestRefusedOfflineWorkIsNotReleasedByNewWork(t *testing.T) {
+	t.Parallel()
+	for name, wake := range map[string]func(*firm){
+		"by a return": func(f *firm) { f.sync(f.tabletOf("office2")) },
+		"by a move":   func(f *firm) { f.mustDo("office3", south, nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFirm(t, nil, "office1", "office2", "office3")
+			const rules = `{version: 1, rules: [
+  {name: permit, collection: inspections, on: update, fields: [status], allow: 'after.status != "closed" || after.fax == "permit"'}]}`
+			must.Get(f.PublishRules(f.ctx, model.File{Name: "rules.yaml", Source: rules}))
+			f.backup = f.backUp()
+			must.Get(f.tabletOf("office1").Space(north).Update("inspections", "job", fields{"status": "closed", "notes": "refused"}))
+			must.Get(f.tabletOf("office2").Space(north).Update("inspections", "job", fields{"title": "Valve"}))
+			fresh := f.restored(t, "office1", "office3")
+			fresh.mustDo("office3", "", fields{"fax": "permit"})
+			wake(fresh)
+			fresh.eventually("the edit is no longer held", func() bool {
+				kept := must.Get(fresh.Rejections(fresh.ctx, north, "")).Rejections[0]
+				return kept.Reapplied != 0 || !lens.IsHold(kept.Code, kept.Reason)
+			})
+			if _, values := fresh.job(); strings.Contains(values, "refused") {
+				t.Errorf("the job has %s", values)
+			}
 		})
 	}
 }

@@ -314,7 +314,7 @@ func (w *work) holdIfAwaited(e *edit, problem *lens.Error) *lens.Error {
 		} else if code != "" {
 			return heldForReturn(problem)
 		}
-	} else if problem.Code == lens.RuleRefused && w.mayPassRulesLater() {
+	} else if problem.Code == lens.RuleRefused && w.mayPassRulesLater() && !w.isOutdatedRefusal(e) {
 		e.missing = resolve.AnyReturn
 	}
 	return w.awaitsReturn(e, problem)
@@ -386,7 +386,7 @@ func HeldAfar(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 func (k *Kept) Again(space string, t *lens.Translator, release bool, first ...lens.Op) Run {
 	run := Run{Redo: &Redo{Position: k.Position, Epoch: k.Epoch, Held: release, Via: k.Via}}
 	if release {
-		run.Redo.Revision = t.Catalog().Revision()
+		run.Redo.Revision, run.Redo.WasRefused = t.Catalog().Revision(), k.Code == lens.RuleRefused
 	}
 	run.Space, run.Writer, run.Seq, run.Version = space, k.Writer, k.Seq, k.Version
 	run.Fingerprint, run.Edits = t.Catalog().Version(k.Version).Fingerprint, wire.MakeEdits(k.Body)

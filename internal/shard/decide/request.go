@@ -57,6 +57,8 @@ type Redo struct {
 	// Revision is that of the catalog when its release began. No shard with an older one judges it, and it counts as tried at no newer one.
 	// All the runs of a request have the same. It is 0 if the edit is not released, or a node of release 0.4 carries it.
 	Revision uint64
+	// WasRefused says that it is released, and that a rule had refused it. A node of release 0.4 never says so.
+	WasRefused bool
 }
 
 func (redo *Redo) append(b []byte) []byte {
@@ -207,6 +209,7 @@ const (
 	wholesTag     = 9  // [Run.Whole]
 	revisionTag   = 10 // [Redo.Revision]
 	leftTag       = 12 // [Visit.Left]
+	refusedTag    = 16 // [Redo.WasRefused], once for each such run
 	inheritedTag  = 1  // [Reply.IsInherited]
 	triedTag      = 2  // [Reply.Tried]
 )
@@ -242,6 +245,11 @@ func (q *Request) Encode() []byte {
 	}
 	if len(q.Runs) > 0 && q.Runs[0].Redo != nil {
 		b = wire.AppendString(wire.AppendUint(b, revisionTag), wire.Freeze(wire.AppendUint(nil, q.Runs[0].Redo.Revision)))
+	}
+	for i := range q.Runs {
+		if redo := q.Runs[i].Redo; redo != nil && redo.WasRefused {
+			b = wire.AppendString(wire.AppendUint(b, refusedTag), wire.Freeze(wire.AppendUint(nil, uint64(i))))
+		}
 	}
 	b = appendFlag(b, patientTag, q.IsPatient)
 	return appendMoved(appendLate(appendWholes(b, q.Runs), q.Runs), &q.Moved)
@@ -288,6 +296,10 @@ func (q *Request) decode(encoded []byte) error {
 				if run.Redo != nil {
 					run.Redo.Revision = new(wire.NewReader(field)).Uint()
 				}
+			}
+		case tag == refusedTag:
+			if i := new(wire.NewReader(field)).Uint(); i < uint64(len(q.Runs)) && q.Runs[i].Redo != nil {
+				q.Runs[i].Redo.WasRefused = true
 			}
 		case tag == patientTag:
 			q.IsPatient = true
