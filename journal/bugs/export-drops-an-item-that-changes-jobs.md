@@ -10,4 +10,4 @@
 
 **Test.** `TestAnExportFailsIfAnItemOfAnArrayChangesRecordsWhileOneMoves` in `internal/edge/api`.
 
-**Cost.** It may fail although the item was there once, and does so if such a space's log has been trimmed past the export's start in a schema that extracts arrays. Under the finder's load, in which every part does this all the time, no export succeeded. It needs node protocol 22.
+**Cost.** It may fail although the item was there once. Under the finder's load, in which every part does this all the time, no export succeeded. It needs node protocol 22.

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // A record that moves is read at another moment than those that it leaves or joins. So an entry that has gone from the list of one to
@@ -97,13 +98,34 @@ func (e *exporter) checkItems() error {
 		q.After = e.began(space)
 		for more := true; more; {
 			page, err := askSpace(e.Server, e.call, reads.MovedItems, q)
+			if err == nil && page.Body.IsTrimmed {
+				page.Body.HasAny, err = e.mayMoversHaveTradedItems(space)
+			}
 			if err != nil {
 				return err
-			} else if page.Body.MayHaveAny {
+			} else if page.Body.HasAny {
 				return model.Unavailable.With("an item of an array in %s went to another record while one of the two moved, so the export must be made again", space)
 			}
 			q.AfterKey, more = page.Body.Next, page.Body.Next != ""
 		}
 	}
 	return nil
+}
+
+// mayMoversHaveTradedItems asks the records that have come to a space or left it, since its log no longer says.
+func (e *exporter) mayMoversHaveTradedItems(space string) (bool, error) {
+	q := e.about(space, "")
+	for q.After, q.Address = e.began(space), new(lens.Address); q.Address != nil; {
+		page, err := askSpace(e.Server, e.call, reads.Movers, q)
+		if err != nil {
+			return false, err
+		}
+		for _, m := range page.Body.Movers {
+			if _, m, err = e.locate(space, reads.Mover{Address: m.Address, To: space}); err != nil || m.ItemMoved > q.After {
+				return err == nil, err
+			}
+		}
+		q.Address = page.Body.Next
+	}
+	return false, nil
 }

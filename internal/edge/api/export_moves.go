@@ -83,16 +83,25 @@ func (e *exporter) noteMoves(space string, page *reads.Answer[model.Records]) er
 	return nil
 }
 
-// track follows a record to where it is now, from what a space has said of it.
-func (e *exporter) track(space string, m reads.Mover) error {
+// locate follows a record from what a space has said of it, and returns where it is now and what is said there.
+func (e *exporter) locate(space string, m reads.Mover) (string, reads.Mover, error) {
 	for m.To != "" {
 		q := e.about(m.To, "")
 		q.Address = &m.Address
 		answer, err := askSpace(e.Server, e.call, reads.Whereabouts, q)
 		if err != nil {
-			return err
+			return "", m, err
 		}
 		space, m = m.To, answer.Body
+	}
+	return space, m, nil
+}
+
+// track locates a record, and notes its journey.
+func (e *exporter) track(space string, m reads.Mover) error {
+	space, m, err := e.locate(space, m)
+	if err != nil {
+		return err
 	}
 	j := e.moves.byRecord[m.Address]
 	if j == nil {

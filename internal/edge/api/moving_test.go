@@ -99,19 +99,42 @@ func TestAFeedThatEndsHasEachMovingRecordOnce(t *testing.T) {
 	}
 }
 
-func TestAnExportFailsIfAnItemOfAnArrayChangesRecordsWhileOneMoves(t *testing.T) {
-	t.Parallel()
-	s := startTwoVersions(t, `{create: jobs, fields: {parts: {type: array, of: {sku: string}}}}`, `{extract: jobs.parts, into: parts, parent: job}`)
+// exportMovingPart exports a space from which the job z moves meanwhile. If changesJobs is set, its part first goes to another job.
+func exportMovingPart(t *testing.T, changesJobs, isTrimmed bool) (parts int, failure string) {
+	s := startTwoVersions(t, `{create: jobs, fields: {place: string, notes: string, parts: {type: array, of: {sku: string}}}}`, `{extract: jobs.parts, into: parts, parent: job}`, func(c *node.Config) {
+		if isTrimmed {
+			c.LogBytes = 1
+		}
+	})
 	office, others := s.desk("office", "north:a"), op("create", "jobs", "a", `{}`)
 	for i := range reads.DefaultPageItems {
 		others += "," + op("create", "jobs", fmt.Sprint("m", i), `{}`)
 	}
 	office.send(2, others, op("create", "jobs", "z", `{}`), op("create", "parts", "p", `{"job": "z", "sku": "Valve"}`))
 	out := s.exportOf("", afterFirstPage(func() {
-		office.send(2, op("update", "parts", "p", `{"job": "a"}`)).verdicts("applied")
+		if changesJobs {
+			office.send(2, op("update", "parts", "p", `{"job": "a"}`)).verdicts("applied")
+		}
 		must.Get(s.client().Move(t.Context(), office.space, "jobs", "z", 2, "north:b"))
+		if isTrimmed {
+			s.trimLog(office.space)
+		}
 	}))
-	if count := strings.Count(out, `"collection":"parts"`); count != 1 && !strings.Contains(failureOf(out), "an item of an array") {
-		t.Errorf("the part is there %d times, and the export ends with %q", count, failureOf(out))
+	return strings.Count(out, `"collection":"parts"`), failureOf(out)
+}
+
+func TestAnExportFailsIfAnItemOfAnArrayChangesRecordsWhileOneMoves(t *testing.T) {
+	t.Parallel()
+	for _, isTrimmed := range []bool{false, true} {
+		if parts, failure := exportMovingPart(t, true, isTrimmed); parts != 1 && !strings.Contains(failure, "an item of an array") {
+			t.Errorf("trimmed %v: the part is there %d times, and the export ends with %q", isTrimmed, parts, failure)
+		}
+	}
+}
+
+func TestATrimmedLogFailsNoExportWhoseItemsKeepTheirRecords(t *testing.T) {
+	t.Parallel()
+	if parts, failure := exportMovingPart(t, false, true); parts != 1 || failure != "" {
+		t.Errorf("the part is there %d times, and the export ends with %q", parts, failure)
 	}
 }

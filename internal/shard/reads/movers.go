@@ -21,6 +21,8 @@ type Mover struct {
 	// Rows are what the version shows of it at the position AsOf, but for entities, of which each space has its own.
 	Rows []lens.Name
 	AsOf uint64
+	// ItemMoved is a position after which no item of an array has gone to or from it. Only [Whereabouts] gives it.
+	ItemMoved uint64 `json:",omitempty"`
 }
 
 // A MoverPage has more after it if Next is set.
@@ -53,7 +55,13 @@ var Movers = define("movers", func(s *scene) (page MoverPage, _ *model.Problem) 
 // Whereabouts reads the [Mover] with the Address.
 var Whereabouts = define("whereabouts", func(s *scene) (Mover, *model.Problem) {
 	a := seat.Rebase(*s.Address, "", s.Space)
-	return s.mover(a.Key, seat.Read(s.View, a.Key).Of(a.Home)), nil
+	m := s.mover(a.Key, seat.Read(s.View, a.Key).Of(a.Home))
+	if m.To == "" && extractsArrays(s.t.Catalog()) {
+		if record := s.Whole(a.Key); record != nil {
+			m.ItemMoved = lastItemMove(record)
+		}
+	}
+	return m, nil
 })
 
 func (s *scene) mover(key lens.Key, at seat.Seat) Mover {

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -76,8 +77,10 @@ var Reparented = define("reparented", func(s *scene) (page ReparentedPage, _ *mo
 
 // A MovedItemsPage has more after it unless Next is empty.
 type MovedItemsPage struct {
-	MayHaveAny bool
-	Next       string
+	HasAny bool
+	// IsTrimmed says that the log no longer tells. [Mover.ItemMoved] then does.
+	IsTrimmed bool
+	Next      string
 }
 
 // MovedItems searches the log after the position After for an item that has gone to or from a record which has come or gone since then.
@@ -87,7 +90,7 @@ var MovedItems = define("moved items", func(s *scene) (page MovedItemsPage, _ *m
 	}
 	from, _ := strconv.ParseUint(s.AfterKey, 10, 64) // it is empty, or the Next of the page before
 	if from = max(from, s.After); from < s.Floor() {
-		return MovedItemsPage{MayHaveAny: true}, nil
+		return MovedItemsPage{IsTrimmed: true}, nil
 	}
 	hasMoved := func(a lens.Address) bool {
 		at := seat.Read(s.View, a.Key).Of(a.Home)
@@ -97,7 +100,7 @@ var MovedItems = define("moved items", func(s *scene) (page MovedItemsPage, _ *m
 	for at := range s.entries(from) {
 		for step := range at.Steps() {
 			if op := step.Op; op != nil && op.Move != nil && (hasMoved(op.Address) || hasMoved(op.Move.To)) {
-				return MovedItemsPage{MayHaveAny: true}, nil
+				return MovedItemsPage{HasAny: true}, nil
 			}
 		}
 		if room.take(len(at.Body)); room.spent() {
@@ -106,6 +109,22 @@ var MovedItems = define("moved items", func(s *scene) (page MovedItemsPage, _ *m
 	}
 	return page, nil
 })
+
+// lastItemMove returns a position after which no item has gone to or from a record.
+func lastItemMove(record *resolve.Record) (last uint64) {
+	past := record.Logged()
+	for _, cell := range past.Start { // any op that has left the history may have been such a move
+		if cell.Position > record.CreatedAt() {
+			last = max(last, cell.Position)
+		}
+	}
+	for _, step := range past.Steps {
+		if step.Op == nil || step.Op.Move != nil {
+			last = max(last, step.Position)
+		}
+	}
+	return last
+}
 
 // extractsArrays reports whether any version shows the items of an array as a collection, without which no item can move.
 func extractsArrays(catalog *schema.Catalog) bool {
