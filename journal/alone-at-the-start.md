@@ -33,3 +33,5 @@ A fix must make one of those four differ.
 | An operator's word at every cold start | The cluster would no longer come back from a loss of power by itself |
 
 What is left is a cluster that has grown while its flags stayed as they were. That is a [known failure](../docs/promises.md#known-failures).
+
+**Review.** A second reading, by a model, found the proof sound, and one input that the table leaves out: the file store, which outlasts the nodes' disks. It counts among the messages, so the proof needs the seeds to be cut off from it too, or it to be put back with them, and needs edits not to wait for it. A note in the store that the cluster has grown would stop old founders that can still reach it. So no fix is complete, but that one would narrow the case. It has not been tried.

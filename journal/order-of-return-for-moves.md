@@ -19,3 +19,5 @@
 **A wrong first design.** Work that a closed space turns away was first to be held where the record is. That space would have released it with no check of the token.
 
 **The check.** `TestARestoreChangesNoHistoryOfMovesAndHandovers` plays random moves, handovers and edits of five people under a rule with former holders, and restores each history in two orders. `-return-histories N` plays more. Two of its first 60 histories left a move held: a later one had found the record in its destination, so no departure woke the earlier. Any applied move now does.
+
+**Review.** An independent test, by a model, read the release of held moves for a way to write beyond a token, past a cut-off or past a rule, and found none. It found that [new work could release a refused edit](bugs/refused-edit-is-released-by-new-work.md), and that [the check of a record's life failed](bugs/lifecycle-judge-lacks-the-hold-for-a-move.md) on the new hold. Both are mended. It did not play a held move whose token has since been revoked, which by reading is still made.

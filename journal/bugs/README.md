@@ -1782,3 +1782,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A second restore made the source write a backup's values over the database's](source-second-restore-overwrites-rows.md)
 - [After an upgrade, the source deleted the records of a table that was truncated while it was not published](source-trusts-a-table-that-it-unpublished.md)
 - [The source upgraded its schema and then refused the tables, so that neither release ran](source-upgrades-before-it-refuses.md)
+- [An export failed for an item that had never moved](export-fails-when-a-log-is-trimmed.md)
+- [A refused edit took effect after its user had done the work again](refused-edit-is-released-by-new-work.md)

@@ -11,3 +11,5 @@
 **Test.** `TestAnExportFailsIfAnItemOfAnArrayChangesRecordsWhileOneMoves` in `internal/edge/api`.
 
 **Cost.** It may fail although the item was there once. Under the finder's load, in which every part does this all the time, no export succeeded. It needs node protocol 22.
+
+**Review.** An independent test, by a model, took 22 exports under 1,267 moves, in a schema with an extracted array whose items stayed put. All finished, with each job once. A slow export of a busy space [failed needlessly](export-fails-when-a-log-is-trimmed.md), which is mended.

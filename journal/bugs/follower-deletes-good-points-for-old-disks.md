@@ -13,3 +13,5 @@
 **Test.** `TestAFollowerRefusesAClusterThatHasGoneBack` in `internal/ops/backup`, which also sees the follower go on once the good disk is back.
 
 **Cost.** About 50 bytes for each space in a point's contents, and two entries of each log are decoded again. Release 0.4 ignores the new members. Old disks whose logs have all been both overtaken and trimmed since the last round are not noticed.
+
+**Review.** An independent test, by a model, kept a follower on a healthy cluster through a rolling upgrade from release 0.4, kills, pauses, splits, a quarantine, erasures, trimmed logs and a node that came and went. In three runs it took 96 points and never refused the cluster.
