@@ -173,9 +173,11 @@ func TestErasuresAreAppliedAgainAfterARestore(t *testing.T) {
 	run(first, "erase", "record", crew, "inspections", "new", "--version", "5")
 	list := filepath.Join(t.TempDir(), "erasures.ndjson") // a restore would find it beside the backup
 	first.check(os.WriteFile(list, []byte(run(first, "erase", "list")), 0o600))
+	first.check(first.local.Kill())
+	first.check(os.RemoveAll(filepath.Join(filepath.Dir(first.local.Nodes[0].Dir), "files"))) // and in the file store
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
-	if out := run(second, "restore", filepath.Join(dir, "backup")); !strings.Contains(out, "shapeshift erase again") {
+	if out := run(second, "restore", filepath.Join(dir, "backup")); !strings.Contains(out, "shapeshift erase again FILE") {
 		t.Errorf("a restore says only %s", out)
 	}
 	second.holdOnly([]string{"gone-old.", "kept-other."})

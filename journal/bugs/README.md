@@ -1784,3 +1784,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The source upgraded its schema and then refused the tables, so that neither release ran](source-upgrades-before-it-refuses.md)
 - [An export failed for an item that had never moved](export-fails-when-a-log-is-trimmed.md)
 - [A refused edit took effect after its user had done the work again](refused-edit-is-released-by-new-work.md)
+- [The test of `erase again` raced the restore's own erasure](test-of-erasing-again-races-the-restores-own-erasure.md)
