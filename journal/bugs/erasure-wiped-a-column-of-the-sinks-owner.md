@@ -11,3 +11,5 @@
 **Test.** `TestAnErasureNeverCostsARefusedRowTheOwnersColumn` and `TestAColumnThatIsEmptyOrGeneratedKeepsNoErasedItem` in internal/ops/sink.
 
 **Cost.** Such a row keeps an erased value until its trigger lets the change through. The sink names it on every run.
+
+**Review.** An independent test, by a model, found that the owner's column held, but that this cost broke the promise on erasures for any table with a filled column. [A later fix](owners-column-kept-an-erased-value-in-the-sink.md) keeps the column and removes the value.

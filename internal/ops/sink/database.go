@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -88,7 +89,11 @@ func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema
 			return err
 		}
 		isRecoded := tx.Conn().PgConn().ParameterStatus("server_encoding") != "UTF8"
-		if db.tables = tablesOf(catalog, version, db.schema, isRecoded); found != nil {
+		lenses, err := lens.New(catalog)
+		if err != nil {
+			return err
+		}
+		if db.tables = tablesOf(lenses, version, db.schema, isRecoded); found != nil {
 			return cmp.Or(found.admits(want, db.schema), db.checkLayout(found.layout))
 		}
 		return db.create(ctx, tx, want)

@@ -23,7 +23,7 @@ import (
 // and stores a cursor that copies the space again, so that the next run finds the record too.
 //
 // A trigger may refuse only for a while. So its refusal leaves the rows as they are, and the sink starts again from time to time.
-// Only a row that may have an erased value is deleted meanwhile: see erased.go.
+// Only a row that may have an erased value is deleted or replaced meanwhile: see erased.go.
 
 // A rowName names a record within its space.
 type rowName struct{ collection, id string }
@@ -53,19 +53,24 @@ func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *ref
 		return err
 	}
 	var failure error
+	due := replacements{}
 	lines = refused.withCursors(lines, func(line *model.FeedLine, change *model.FeedChange) {
 		if refused.forget(line.Space, change); failure == nil {
-			failure = db.narrow(ctx, conn, refused, line, change)
+			failure = db.narrow(ctx, conn, refused, line, change, due)
 		}
 	})
 	if failure != nil {
 		return failure
+	} else if err := db.transact(ctx, conn, refused, lines); err != nil {
+		return err
 	}
-	return db.transact(ctx, conn, refused, lines)
+	return db.replaceErased(ctx, conn, refused, due)
 }
 
 // narrow takes out of a change what PostgreSQL refuses. Removals that it refuses are noted under the empty id.
-func (db *database) narrow(ctx context.Context, conn *pgx.Conn, refused *refusedRows, line *model.FeedLine, change *model.FeedChange) (err error) {
+func (db *database) narrow(
+	ctx context.Context, conn *pgx.Conn, refused *refusedRows, line *model.FeedLine, change *model.FeedChange, due replacements,
+) (err error) {
 	space, kept := line.Space, []json.RawMessage(nil)
 	change.Records, err = db.sift(ctx, conn, space, change.Collection, change.Records, func(record json.RawMessage, why error) {
 		if refused.add(space, rowName{change.Collection, idOf(record)}, why); isFromTrigger(why) {
@@ -75,7 +80,7 @@ func (db *database) narrow(ctx context.Context, conn *pgx.Conn, refused *refused
 		}
 	})
 	if err == nil && len(kept) > 0 {
-		err = db.removeErased(ctx, conn, line, change, kept)
+		err = db.removeErased(ctx, conn, line, change, kept, due)
 	}
 	if err != nil || change.Range == nil && len(change.Removed) == 0 {
 		return err
@@ -222,7 +227,7 @@ func (db *database) lacking() (all []error) {
 			}
 			why := fmt.Sprint(names[first])
 			if slices.ContainsFunc(slices.Collect(maps.Values(names)), isFromTrigger) {
-				why += "; a row that has a value in a column of your own, or that a trigger also refuses to delete, still has any values that have been erased since it was written"
+				why += "; a row that a trigger also refuses to delete, or to insert again with the values of your own columns, still has any values that have been erased since it was written"
 			}
 			all = append(all, fmt.Errorf("%s lacks %s: %s", space, what, why))
 		}

@@ -206,3 +206,25 @@ func TestAColumnThatIsEmptyOrGeneratedKeepsNoErasedItem(t *testing.T) {
 		t.Errorf("the erased item is still there: %s", said)
 	}
 }
+
+func TestAnErasedItemLeavesAFrozenRowThatKeepsTheOwnersColumns(t *testing.T) {
+	o := withRefusedErasure(t, "'invoiced'")
+	o.execute(`DROP TRIGGER writes ON v2.orders; ALTER TABLE v2.orders ADD dropped int, ADD "Invoice no" text DEFAULT 'INV-1',
+		ADD c0 int GENERATED ALWAYS AS IDENTITY, ADD label text GENERATED ALWAYS AS (id || '!') STORED;
+		ALTER TABLE v2.orders DROP dropped, ALTER "Invoice no" DROP DEFAULT;
+		CREATE TRIGGER frozen BEFORE UPDATE ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()`)
+	const owners = `SELECT "Invoice no" || c0 || label FROM v2.orders WHERE id = 'o'`
+	want := o.selects(owners)
+	if said := o.fallsShort(); o.hasErasedItem() || o.selects(owners) != want {
+		t.Fatalf("the erased item is still there, or %q has become %q: %s", want, o.selects(owners), said)
+	}
+	o.copyOrders()
+}
+
+func TestARowThatCannotBeInsertedAgainKeepsTheOwnersColumnAndIsNamed(t *testing.T) {
+	o := withRefusedErasure(t, "'no contact'")
+	o.execute("ALTER TABLE v2.orders ADD invoice text DEFAULT 'INV-1'")
+	if said := o.fallsShort(); o.selects("SELECT invoice FROM v2.orders WHERE id = 'o'") != "INV-1" || !strings.Contains(said, "values that have been erased") {
+		t.Errorf("the row has gone, or the sink does not warn of it: %s", said)
+	}
+}

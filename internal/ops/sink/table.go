@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -45,7 +46,9 @@ type table struct {
 	fields       *object
 	longIDs      bool // its ids come from values, so they may be of any length
 	isRecoded    bool // the database does not store text as UTF-8
-	parts        []part
+	// isAsWritten has the columns that show what was written to them, and nothing of any other record.
+	isAsWritten []bool
+	parts       []part
 	// Indexes are made after all tables, so that PostgreSQL gives none the name of one.
 	create, index string
 }
@@ -58,8 +61,12 @@ type part struct {
 	create, index, upsert, remove, clear, clearThrough string
 	// hasOther takes the arguments of upsert, and asks whether any value of a stored row would be replaced.
 	hasOther string
-	// hasAdded takes a space, an id, the part's name and its quoted columns, and asks whether any other column of that row is filled.
-	hasAdded string
+	// hasErasable is hasOther for the changes that an erasure can make.
+	hasErasable string
+	// replace returns a statement that takes those too. It deletes a row and inserts it anew, with some of the owner's columns as they were.
+	replace func(owners []string) string
+	// added takes a space, an id, the part's name and its quoted columns. It lists the other columns, and whether that row fills any.
+	added string
 }
 
 // An object says where each key of a JSON object goes: to a column, or to another object.
@@ -68,11 +75,15 @@ type object struct {
 	keys   map[string]*object
 }
 
-func tablesOf(catalog *schema.Catalog, version *schema.Version, within string, isRecoded bool) map[string]*table {
+func tablesOf(lenses *lens.Translator, version *schema.Version, within string, isRecoded bool) map[string]*table {
 	tables, taken := map[string]*table{}, []string{stateTable, cursorTable}
 	qualified := func(name string) string { return pgx.Identifier{within, claim(&taken, name)}.Sanitize() }
 	for _, collection := range version.Collections() {
-		t, sources := newTable(catalog.Columns(version, collection)), version.Sources(collection)
+		columns := lenses.Catalog().Columns(version, collection)
+		t, sources := newTable(columns), version.Sources(collection)
+		for _, c := range columns {
+			t.isAsWritten = append(t.isAsWritten, isAsWritten(lenses, version.Table(collection), c))
+		}
 		t.longIDs, t.isRecoded = len(sources) > 0 && sources[0].Source.Kind != schema.Union, isRecoded
 		t.layOut(qualified(collection), func(number int) string { return qualified(fmt.Sprint(stateTable, "_", collection, "_", number)) })
 		tables[collection] = t
@@ -139,7 +150,7 @@ func (t *table) layOut(name string, partName func(number int) string) {
 
 func (t *table) newPart(name string, from, to int) part {
 	p, names := part{name: name, from: from, to: to}, t.names[from:to]
-	var definitions, arrays, aliases, values, sets, olds, news, others string
+	var definitions, arrays, aliases, values, sets, olds, news, others, erasable string
 	for i, sqlType := range t.types[from:to] {
 		definitions += fmt.Sprintf(", %s %s", names[i], sqlType)
 		arrays, aliases = arrays+fmt.Sprintf(", unnest($%d::text[])", i+3), aliases+fmt.Sprintf(", c%d", i)
@@ -147,7 +158,10 @@ func (t *table) newPart(name string, from, to int) part {
 		if sqlType == "bytea" {
 			value = fmt.Sprintf("decode(u.c%d, 'base64')", i)
 		}
-		values, others = values+", "+value, others+fmt.Sprintf(" OR t.%s IS NOT NULL AND t.%[1]s IS DISTINCT FROM %s", names[i], value)
+		other := fmt.Sprintf(" OR t.%s IS NOT NULL AND t.%[1]s IS DISTINCT FROM %s", names[i], value)
+		if values, others, erasable = values+", "+value, others+other, erasable+other; t.isAsWritten[from+i] {
+			erasable += fmt.Sprintf(" AND u.c%d IS NULL", i)
+		}
 		sets, olds, news = sets+fmt.Sprintf(", %s = excluded.%[1]s", names[i]), olds+", t."+names[i], news+", excluded."+names[i]
 	}
 	key := "space, id"
@@ -165,13 +179,24 @@ func (t *table) newPart(name string, from, to int) part {
 	given := fmt.Sprintf("(SELECT unnest($1::text[]), unnest($2::text[])%s) u (space, id%s)", arrays, aliases)
 	p.upsert = fmt.Sprintf("INSERT INTO %s AS t (%s) SELECT space, id%s FROM %s ON CONFLICT (%s) DO %s",
 		name, strings.Join(append([]string{"space", "id"}, names...), ", "), values, given, key, conflict)
-	p.hasOther = fmt.Sprintf("SELECT EXISTS (SELECT FROM %s t JOIN %s USING (space, id) WHERE false%s)", name, given, others)
+	exists := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s t JOIN %s USING (space, id) WHERE false", name, given)
+	p.hasOther, p.hasErasable = exists+others+")", exists+erasable+")"
+	p.replace = func(owners []string) string {
+		kept := ""
+		for _, column := range owners {
+			kept += ", gone." + column
+		}
+		return fmt.Sprintf(`WITH gone AS (DELETE FROM %s t USING %s WHERE t.space = u.space AND t.id = u.id RETURNING t.*)
+			INSERT INTO %[1]s (%[3]s) OVERRIDING SYSTEM VALUE SELECT space, id%s%s FROM gone JOIN %[2]s USING (space, id)`,
+			name, given, strings.Join(slices.Concat([]string{"space", "id"}, names, owners), ", "), values, kept)
+	}
 	id := "id"
 	if t.isRecoded {
 		id = `encode(convert_to(id, 'UTF8'), 'hex') COLLATE "C"`
 	}
-	p.hasAdded = fmt.Sprintf(`SELECT EXISTS (SELECT FROM (SELECT to_jsonb(t.*) AS cells FROM %s t WHERE space = $1 AND %s = $2) stored, pg_attribute
-		WHERE attrelid = $3::text::regclass AND attgenerated = '' AND '"' || attname || '"' <> ALL($4::text[]) AND cells -> attname::text <> 'null')`, name, id)
+	p.added = fmt.Sprintf(`SELECT array_agg(quote_ident(attname)), coalesce(bool_or(cells -> attname::text <> 'null'), false)
+		FROM (SELECT to_jsonb(t.*) AS cells FROM %s t WHERE space = $1 AND %s = $2) stored, pg_attribute
+		WHERE attrelid = $3::text::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND '"' || attname || '"' <> ALL($4::text[])`, name, id)
 	p.remove = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s = ANY($2::text[])", name, id)
 	p.clear = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s NOT IN (SELECT unnest($2::text[])) AND %[2]s > $3", name, id)
 	p.clearThrough = p.clear + " AND " + id + " <= $4"
