@@ -36,3 +36,7 @@ A cell that needed no write left no trace, a field that no row had filled showed
 
 **Random stories.** In 300 stories of items, the checker of the test that found these bugs reported 49 failures before, and 4 with the first version of this change. Another 887 stories, and 372 of fields, found an item that was doubled when its former parent moved, and an emptied sum that never reached the base.
 Both were mended, and 600 stories of lists then had no failure. In three stories of fields, one of which fails in the same way on the old code, a row replaced a technician's status with no conflict. It seems that the row's version showed her value as equal to its base, but that has not been traced.
+
+**Review.** An independent test, by a model, played the same stories on releases 0.4 and 0.5. These held: an upgrade after imports of 0.4, both commands through a rolling upgrade of three nodes, a move, a revert, two subjects' bases and an expired record's id through a backup and a restore, and `said` ops with wrong types or ids.
+It found that [a rule could make an unchanged row bad](bugs/unchanged-row-was-bad-if-a-rule-froze-its-record.md), and that [the command of 0.4 conflicted with itself](bugs/upsert-of-0.4-conflicted-with-itself.md). Both are mended.
+Two costs remain. A cell that equals a default is really written, so the first night after an upgrade can open a needless conflict with an offline change or delete. And if two people take turns to import one source, each under her own subject, a value that goes back to what she last imported is left alone. No base can tell that from two sources that disagree.

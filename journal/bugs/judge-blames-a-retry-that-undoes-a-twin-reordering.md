@@ -15,4 +15,4 @@ The first guess, that a `keep` had reversed the neighbours, was wrong: the story
 Without that conflict the story is still a loss, and an item that strays while its neighbours stay is still an error. [`removals.test.ts`](../../lab/checks/ordinary/removals.test.ts) has all three. The failed history now passes, with every other count as before.
 
 **Review.** A second reading, by a model, agreed that the product was right, and planted errors in the real history. With Ana's conflict taken out, the changed judge found nothing, and the old one only its false alarm.
-So the undone reordering is now noted as lost, which demands that its author is told, and lets the existing rule excuse the placement. What is still excused is where exactly that one item then stands.
+So the undone reordering is now noted as lost, which demands that its author is told, and lets the existing rule excuse the placement. A further reading found that this rule, as for any lost reordering, excuses the place of every item of that list, and not only of the one. That was left, since any of them may rest on the lost order.

@@ -9,3 +9,5 @@ The log shows that: the entry has the time of the restart, and the entries befor
 The first guess was that the upgrade had dropped a stored conflict. The five like it from before the kill were all there.
 
 **The fix** is to the test. In the stage of the killed cluster, an edit that is still held stands for its conflict. If the conflict were there as well, that would be a difference. The other three stages are as they were, and compare the kept edits too.
+
+**Review.** A second reading, by a model, found this sound, and looser in one way. It asks which edits are held after the upgrade, so this stage would pass an upgrade that held a rejected edit again and dropped its conflict. The other three stages would fail.

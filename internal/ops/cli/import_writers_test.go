@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -169,4 +170,46 @@ func TestTheFirstUpsertAfterAnUpgradeOverwritesNoWork(t *testing.T) {
 		d.upsert("id,notes,stock\nk,Theirs,5\n", 0)
 		d.holds(before)
 	})
+}
+
+func TestARowThatChangesNothingIsNotBadIfARuleFreezesItsRecord(t *testing.T) {
+	d, as := withTokens(t)
+	d.collection = "kits"
+	d.upsert("id,title\nk,Valves\n", 0, as("erp"))
+	must.Get(d.client.PublishRules(d.Context(), model.File{Name: "rules.yaml", Source: `version: 1
+rules: [{name: frozen, collection: kits, on: [update], allow: 'auth.sub == "ops"'}]`}))
+	const same = "id,title,stock\nk,Valves,5\n"
+	d.succeed("a.csv", same, "1 already there, 0 bad", "--upsert", as("erp")) // the record shows 5 by its default
+	d.work(1, "k", map[string]any{"title": "Pumps"})
+	d.succeed("a.csv", same, "1 already there, 0 bad", "--upsert", as("erp"))
+	d.succeed("a.csv", same, "1 already there, 0 bad", "--upsert", as("purchasing"))
+	d.refuse("a.csv", "id,title,stock\nk,Pumps,5\n", "rule frozen", "--upsert", as("erp")) // the base would never have this change
+	d.refuse("a.csv", "id,title,stock\nk,Valves,6\n", "rule frozen", "--upsert", as("erp"))
+}
+
+func TestAnEarlierReleasesUpsertEmptiesAnArrayWithAConflictOnlyOverOthersWork(t *testing.T) {
+	for _, second := range []string{earlierRun, "ana"} {
+		t.Run(second, func(t *testing.T) {
+			atDesk(t, func(d importDesk) {
+				d.collection = "depots"
+				shelve := func(writer, op string, names ...string) {
+					shelves := []any{}
+					for _, name := range names {
+						shelves = append(shelves, map[string]any{"name": name})
+					}
+					d.writeAs(writer, 1, lens.NamedOp{Op: op, Collection: "depots", ID: "d", Set: map[string]any{"shelves": shelves}})
+				}
+				shelve(earlierRun, "create", "A")
+				shelve(second, "update", "A", "B")
+				shelve(earlierRun, "update", "A", "B", "C")
+				shelve(earlierRun, "update")
+				open := must.Get(d.client.Conflicts(d.Context(), d.space, 1, 0)).Conflicts
+				if second == earlierRun {
+					d.hasConflicts(0)
+				} else if !slices.ContainsFunc(open, func(c model.Conflict) bool { return strings.HasPrefix(c.Lost.Author, "ana") }) {
+					d.Errorf("no conflict holds her shelf: %+v", open)
+				}
+			})
+		})
+	}
 }

@@ -104,7 +104,7 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 	if isSaid && followsFormula && !isUnchanged {
 		m.pin(stored, path)
 	} else if isSaid && !followsFormula {
-		merged.said[path] = f.wanted(was, v, nil)
+		merged.said[path], m.hasNews = f.wanted(was, v, nil), m.hasNews || !isUnchanged
 	}
 	switch {
 	case isStored && (isUnchanged || isSaid):

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -46,6 +47,7 @@ func (p *plan) pinUnsaid(row, stored *node) {
 	for _, path := range p.it.unsaid[stored.key()].Paths {
 		if v := row.values[path]; v != nil && row.canSay(path) && !row.fields[path].isComputed() && row.fields[path].has(stored.values[path], v) {
 			p.pin(stored, path)
+			p.repeats++
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(row.items)) {
@@ -82,5 +84,10 @@ func (p *plan) sayItem() {
 			op.Set[path] = row.fields[path].wanted(op.Set[path], v, nil)
 		}
 	}
-	p.said = append(p.said, op)
+	p.said, p.hasNews = append(p.said, op), true
+}
+
+// canDoWithout reports whether a row is as good as imported although a rule has refused its edit, since that would have changed nothing.
+func (it *item) canDoWithout(verdict model.Verdict) bool {
+	return it.onlyRepeats && len(it.differs)+len(it.dropped) == 0 && verdict.Code == model.Code(lens.RuleRefused)
 }

@@ -24,6 +24,9 @@ type plan struct {
 	ops, restating []lens.NamedOp
 	// said are those that come after the rest: see said.go.
 	said []lens.NamedOp
+	// repeats counts the ops that only write a value which is on show, and hasNews says that a said cell has changed in the source.
+	repeats int
+	hasNews bool
 	// dropped are the items that leave the record's lists.
 	dropped []*node
 	// refusal makes the row bad, and failure ends the import.
@@ -33,6 +36,7 @@ type plan struct {
 // compare finds how a record differs from its row, and the ops that change just that. It leaves the dropped items to the caller.
 func (r *run) compare(ctx context.Context, it *item) error {
 	p := r.makePlan(ctx, it)
+	it.onlyRepeats = !p.hasNews && len(p.restating)+len(p.ops) == p.repeats
 	if it.ops, it.said, it.dropped = append(p.restating, p.ops...), p.said, p.dropped; r.Upsert {
 		it.err = cmp.Or(p.refusal, r.check(it.ops...))
 	}
