@@ -40,3 +40,4 @@ Both were mended, and 600 stories of lists then had no failure. In three stories
 **Review.** An independent test, by a model, played the same stories on releases 0.4 and 0.5. These held: an upgrade after imports of 0.4, both commands through a rolling upgrade of three nodes, a move, a revert, two subjects' bases and an expired record's id through a backup and a restore, and `said` ops with wrong types or ids.
 It found that [a rule could make an unchanged row bad](bugs/unchanged-row-was-bad-if-a-rule-froze-its-record.md), and that [the command of 0.4 conflicted with itself](bugs/upsert-of-0.4-conflicted-with-itself.md). Both are mended.
 Two costs remain. A cell that equals a default is really written, so the first night after an upgrade can open a needless conflict with an offline change or delete. And if two people take turns to import one source, each under her own subject, a value that goes back to what she last imported is left alone. No base can tell that from two sources that disagree.
+A file with no ids now reads its whole collection: to add one such row to 100,000 records took 3.4 s, and 0.1 s on 0.4 (twice each, on a busy machine).

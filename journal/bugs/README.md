@@ -1785,3 +1785,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An export failed for an item that had never moved](export-fails-when-a-log-is-trimmed.md)
 - [A refused edit took effect after its user had done the work again](refused-edit-is-released-by-new-work.md)
 - [The test of `erase again` raced the restore's own erasure](test-of-erasing-again-races-the-restores-own-erasure.md)
+- [A column of the database's owner kept an erased value in the sink](owners-column-kept-an-erased-value-in-the-sink.md)
+- [An unchanged row was bad if a rule had frozen its record](unchanged-row-was-bad-if-a-rule-froze-its-record.md)
+- [An upsert of release 0.4 conflicted with its own last run](upsert-of-0.4-conflicted-with-itself.md)
