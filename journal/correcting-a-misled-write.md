@@ -21,6 +21,8 @@ None of these was built. They were judged on the stories of the bugs.
 **What we got wrong at first.** [A law](../model/resolve/corrected_law_test.go) plays each story with the right lens and with an amended one. It found that 10 of 1,000 ended otherwise with no further conflict. An earlier write that had not been corrected vouched for the next one's base, and a late write could not be matched with a state that the repair had replaced.
 An independent reader then found [four wrong guesses](bugs/a-corrected-write-guesses-wrongly.md) at which item is which. The rule is now that a correction makes no guess.
 
-**What is still guessed.** Items with no text, such as figures, are paired by place if both translations have equally many, unless [each has selected its own](bugs/a-change-is-placed-by-what-only-a-wrong-lens-showed.md). A lens that both converted wrongly and sorted or filtered wrongly could so have the wrong figure removed.
+**What is still guessed.** Items with no text, such as figures, are paired by place if both translations have equally many, unless [each has selected its own](bugs/a-change-is-placed-by-what-only-a-wrong-lens-showed.md). [The lenses then check each pair](bugs/an-amendment-removes-the-wrong-figure.md). They cannot if an item does not translate alone, as when it needs a second field, so such a lens that also sorted wrongly could still have the wrong figure removed.
+
+**Review.** An independent test, by a model, played 32 pairs of a wrong lens and an edit on a real node, with the edit before the amendment and after it, on release 0.4 and on this code. Removals, additions and typed words held under a lens that only converted, only filtered or cut a text, and so did items with stored ids. It found [wrong figures removed](bugs/an-amendment-removes-the-wrong-figure.md), [a map wiped](bugs/an-amendment-wipes-a-map-that-was-shown-as-unset.md), [a wrong order kept](bugs/an-amendment-keeps-the-wrong-order.md) and [a write that gave up in silence](bugs/an-uncorrected-write-removes-a-like-figure.md). An amendment still changes the ids of computed rows, so a stored id then names no row.
 
 **What release 0.4 has repaired wrongly** stays so, since its records count as repaired. `migrate review` lists the edits as they were written.

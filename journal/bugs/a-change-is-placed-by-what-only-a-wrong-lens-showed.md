@@ -10,4 +10,6 @@
 
 **Test.** `TestAChangeWhosePlaceOnlyAWrongLensGaveIsAConflict`.
 
-**Cost.** A needless conflict if converted figures happen to equal others in the source. A lens that both converts and filters wrongly is still paired by place.
+**Cost.** A needless conflict if converted figures happen to equal others in the source.
+
+**Review.** An independent test, by a model, found that this held only for figures that no lens converts. [The lenses now check each pair](an-amendment-removes-the-wrong-figure.md).

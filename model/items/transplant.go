@@ -24,7 +24,7 @@ func Transplant(t schema.Type, shown, right, saved any) (_ any, ok bool) {
 	case []any:
 		return transplantItems(t, list(shown), list(right), saved)
 	case map[string]any:
-		if shown != nil {
+		if shown != nil || Open(right) != nil {
 			return transplantMembers(t, Open(shown), Open(right), saved)
 		}
 	}
@@ -112,6 +112,10 @@ func TransplantPaired(t schema.Type, shown, right, saved []any, origins []int) (
 			isSaved[partners[origin]] = true
 		}
 	}
+	if !slices.IsSorted(partners) && mayRetype(len(shown), saved, origins) {
+		return nil, false // a new value belongs in one place if it replaces an old one, and in another if it does not
+	}
+	saved, origins = inRightOrder(saved, origins, partners)
 	result := []any{}
 	addUnshown := func(from int) {
 		for at := from; at < len(right) && !isSaved[at]; at++ {
@@ -134,6 +138,37 @@ func TransplantPaired(t schema.Type, shown, right, saved []any, origins []int) (
 		addUnshown(at + 1)
 	}
 	return result, true
+}
+
+// mayRetype reports whether one of so many items is gone, and a single value is new.
+func mayRetype(count int, saved []any, origins []int) bool {
+	var hasNew bool
+	for i, origin := range origins {
+		if origin >= 0 {
+			count--
+		} else if Open(saved[i]) == nil {
+			hasNew = true
+		}
+	}
+	return hasNew && count > 0
+}
+
+// inRightOrder gives the items that were kept the order of their partners, unless any was moved. New items keep their places.
+func inRightOrder(saved []any, origins, partners []int) (_ []any, _ []int) {
+	var kept []int
+	for i, origin := range origins {
+		if origin >= 0 {
+			kept = append(kept, i)
+		}
+	}
+	if !slices.IsSortedFunc(kept, func(a, b int) int { return origins[a] - origins[b] }) {
+		return saved, origins
+	}
+	ordered, orderedOrigins := slices.Clone(saved), slices.Clone(origins)
+	for k, from := range slices.SortedFunc(slices.Values(kept), func(a, b int) int { return partners[origins[a]] - partners[origins[b]] }) {
+		ordered[kept[k]], orderedOrigins[kept[k]] = saved[from], origins[from]
+	}
+	return ordered, orderedOrigins
 }
 
 // counterparts returns the index that each item of one translation has in another, or Unpaired. Items go by their labels, as when a lens

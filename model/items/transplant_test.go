@@ -20,6 +20,9 @@ func TestATransplantMakesNoGuess(t *testing.T) {
 		"texts that differ in spelling":     {`["A"," B"]`, `["a","b"]`, `[" B"]`, `["b"]`},
 		"an item put back by hand":          {`["valve"]`, `["valve","pump","seal"]`, `["valve","pump"]`, `["valve","seal","pump"]`},
 		"a value that is there twice":       {`["Mill","Depot"]`, `["Depot","Mill","Depot"]`, `["Depot"]`, unsure},
+		"a removal under a wrong order":     {`["c","b","a"]`, `["a","b","c"]`, `["c","b"]`, `["b","c"]`},
+		"a figure retyped under one":        {`[4,51]`, `[51,4]`, `[4,52]`, unsure},
+		"a map that was not shown":          {`null`, `{"east":1}`, `{"west":5}`, `{"east":1,"west":5}`},
 		"a corrected key":                   {`{"sotuh":{"m":10}}`, `{"sotuh":{"m":1}}`, `{"south":{"m":10}}`, `{"south":{"m":1}}`},
 	} {
 		parse := func(text string) (v any) {

@@ -18,22 +18,61 @@ import (
 // item. So the lens that she had serves only to find what she changed. Her write is corrected to the one that makes the same change in
 // the right translation of her base, and that is resolved as any other. A change that cannot be placed in this way is a conflict.
 
-// corrected returns the write that the author would have made had no wrong lens shown her its base. isLost says that no state of the
-// field explains the base, or that the change has no place in the one that does.
-func (s *step) corrected(f *compiledField, w *lens.Write) (_ *lens.Write, isLost bool) {
+// A placing says what is known of where the change of a write belongs.
+type placing int
+
+const (
+	placed placing = iota
+	// baseLost says that no state of the field explains the base, or that some of its words or items are in none.
+	baseLost
+	// unpaired says that a wrong lens showed the base, and that its pieces cannot be told from others that are spelled alike.
+	unpaired
+)
+
+// corrected returns the write that the author would have made had no wrong lens shown her its base.
+func (s *step) corrected(f *compiledField, w *lens.Write) (*lens.Write, placing) {
 	if s.mayCorrect(f, w) {
 		s.note.bases = slices.DeleteFunc(s.note.bases, func(noted lens.Set) bool { return noted.Slot == w.Slot })
 		right, isFound := s.rightBase(f, w)
 		if !isFound {
-			return w, true
+			return w, baseLost
 		} else if right == w.Base.Apply(w.Value) {
-			return w, false
-		} else if _, ok := f.transplant(w, right); !ok || s.selectsOthers(f, w, right) {
-			return w, true
+			return w, placed
+		} else if _, ok := f.transplant(w, right); !ok || s.selectsOthers(f, w, right) || s.mispairs(f, w, right) {
+			if f.items != nil && f.items.Has(f.slots[f.index(w.Slot)]) || f.Rule(f.index(w.Slot)) == schema.MergeText {
+				return w, baseLost
+			}
+			return w, unpaired
 		}
 		s.note.bases = append(s.note.bases, lens.Set{Slot: w.Slot, Value: right})
 	}
-	return f.asNoted(w, &s.note), false
+	return f.asNoted(w, &s.note), placed
+}
+
+// mispairs reports whether a former lens shows an item of the right base as another than the one that a transplant takes it for.
+func (s *step) mispairs(f *compiledField, w *lens.Write, right value.Raw) bool {
+	blank := f.fold(nil)
+	viewsThrough := func(source int, v any) []value.Raw {
+		form := f.fold([]lens.Cell{{Set: lens.Set{Slot: w.Slot, Value: encode(v)}}})[source]
+		if form.Untranslated || encode(form.Value) == encode(blank[source].Value) {
+			return nil // the value has not reached that form
+		}
+		return s.formerViews(w.Slot, []lens.Cell{{Set: lens.Set{Slot: f.id(source), Value: encode(form.Value)}}})
+	}
+	var sources []int // the forms beyond an amended lens
+	for i := range f.slots {
+		if slices.ContainsFunc(viewsThrough(i, right.Decode()), func(view value.Raw) bool { return view != right }) {
+			sources = append(sources, i)
+		}
+	}
+	return w.Value != right && items.Mispairs(w.Base.Apply(w.Value).Decode(), right.Decode(), func(v any) (views []any) {
+		for _, source := range sources {
+			for _, view := range viewsThrough(source, v) {
+				views = append(views, view.Decode())
+			}
+		}
+		return views
+	})
 }
 
 // selectsOthers reports whether a write's base and the right one each have a value of their own that another form has unchanged. The
@@ -190,10 +229,11 @@ func transplantWords(shown, right, saved string) (_ string, ok bool) {
 
 // reportUnplaced reports a write that a wrong lens or a formula may have misled, and that has not been corrected. It has removed, replaced
 // or reordered something which the field lacked, or has stored something that only its base had. A rejected edit may have put that there
-// instead, unless a former lens shows it. The op's conflict is with itself, and offers what it wrote, or else what it replaced.
-func (s *step) reportUnplaced(f *compiledField, w *lens.Write, before []lens.Cell, isBaseLost bool) {
+// instead, unless a former lens shows it. Pieces that are unpaired may only seem to be there.
+// The op's conflict is with itself, and offers what it wrote, or else what it replaced.
+func (s *step) reportUnplaced(f *compiledField, w *lens.Write, before []lens.Cell, how placing) {
 	starts := slices.DeleteFunc(slices.Clone(s.note.starts), func(start lens.Set) bool { return !f.has(start.Slot) || f.count(before) > 0 })
-	if !isBaseLost && len(starts) == 0 || s.record == nil || w.Base == "" || !f.hasPieces(w.Slot) {
+	if how == placed && len(starts) == 0 || s.record == nil || w.Base == "" || !f.hasPieces(w.Slot) {
 		return
 	}
 	for _, start := range starts {
@@ -206,13 +246,23 @@ func (s *step) reportUnplaced(f *compiledField, w *lens.Write, before []lens.Cel
 	if encode(next) == w.Value {
 		offered, missing = encode(now), absent.Among(f.piecesOf(own, next).Without(f.piecesOf(own, now)))
 	}
-	if len(missing) == 0 {
+	if how == unpaired && offered != encode(next) && (offered != w.Value || !appends(base, w.Value.Decode())) {
+		s.doubt(w.Slot, offered, encode(next))
+		return
+	} else if len(missing) == 0 {
 		return
 	}
 	wasShown := slices.ContainsFunc(s.formerViews(w.Slot, before), func(view value.Raw) bool { return len(missing.Among(f.piecesOf(own, view.Decode()))) > 0 })
 	if wasShown || !s.by.Repeats && !s.by.CrossesRestore() && s.rejectionOf(w.Slot) == field.NotRejected {
 		s.doubt(w.Slot, offered, encode(next))
 	}
+}
+
+// appends reports whether an array only has further items at its end, which need no others to give them their place.
+func appends(base, v any) bool {
+	was, isArray := base.([]any)
+	is, _ := v.([]any)
+	return isArray && len(is) > len(was) && encode(is[:len(was)]) == encode(was)
 }
 
 // affected returns the pieces of a base that a write removes or replaces. It returns all of them if it reorders any, or is to a merged

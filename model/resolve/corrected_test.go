@@ -208,3 +208,47 @@ func TestAChangeWhosePlaceOnlyAWrongLensGaveIsAConflict(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAmendmentRemovesNoFigureInPlaceOfAnother(t *testing.T) {
+	const figures, byPit = `{type: array, of: number}`, `{type: map, of: {type: array, of: number}}`
+	for name, c := range map[string]struct {
+		def, wrong, right, down string
+		first, saved            any
+		// want has the figures that are left, and is "" if a conflict is due.
+		want string
+	}{
+		"converted and reversed":   {figures, `x.map(t, t / BY).reverse()`, `x.map(t, t / BY)`, `y.map(t, t * BY)`, []any{300, 100, 200}, []any{20, 10}, ""},
+		"converted and filtered":   {figures, `x.filter(t, t < 0.0).map(t, t / BY)`, `x.filter(t, t > 0.0).map(t, t / BY)`, `y.map(t, t * BY)`, []any{750, -100}, []any{}, ""},
+		"reversed inside a map":    {byPit, `{"a": x.a.map(t, t / BY).reverse()}`, `{"a": x.a.map(t, t / BY)}`, `{"a": y.a.map(t, t * BY)}`, values{"a": []any{300, 100}}, values{"a": []any{10}}, ""},
+		"only converted, in a map": {byPit, `{"a": x.a.map(t, t / BY)}`, `{"a": x.a.map(t, t / BY)}`, `{"a": y.a.map(t, t * BY)}`, values{"a": []any{300, 100}}, values{"a": []any{10}}, `{"a":[100]}`},
+		"only reversed":            {figures, `x.reverse()`, `x`, `y`, []any{1, 2, 3}, []any{3, 2}, "[2,3]"},
+		"filtered, and added to":   {figures, `x.filter(t, t < 250.0).map(t, t / BY)`, `x.map(t, t / BY)`, `y.map(t, t * BY)`, []any{300, 200}, []any{20, 4}, "[300,200,400]"},
+	} {
+		steps := fmt.Sprintf(`{convert: c.x, to: {y: %s}, up: 'BY < 50.0 ? %s : %s', down: '%s'}`, c.def, c.wrong, c.right, c.down)
+		for sent := range 2 {
+			m := newMisreading(`{create: c, fields: {x: `+c.def+`}}`, steps, values{"x": c.first})
+			must.Get(m.ana.Edit(2, update("c", "r", values{"y": c.saved}), false))
+			if sent == 1 {
+				m.ana.Sync()
+			}
+			m.amend("100.0")
+			m.ana.Sync()
+			doc, _ := m.Public.Get(1, "c", "r")
+			if got, isTold := story.Show(doc["x"]), len(m.conflicts()) > 0; isTold != (c.want == "") || !isTold && got != c.want {
+				t.Errorf("%s, with %d sent before: the figures are %s, with %d conflicts", name, sent, got, len(m.conflicts()))
+			}
+		}
+	}
+}
+
+// The wrong lens shows [2, 3, 4]. The 2 that Ana removes is the 1, and the record has a 2 as well.
+func TestARemovalThatCannotBePlacedIsAConflictEvenIfItsFigureIsThere(t *testing.T) {
+	const steps = `{convert: c.x, to: {y: {type: array, of: number}}, up: 'x.map(t, BY < 50.0 ? t + 1.0 : t)', down: 'y.map(t, BY < 50.0 ? t - 1.0 : t)'}`
+	m := newMisreading(`{create: c, fields: {x: {type: array, of: number}}}`, steps, values{"x": []any{1, 2, 3}})
+	must.Get(m.ana.Edit(2, update("c", "r", values{"y": []any{3, 4}}), false))
+	m.amend("100.0")
+	m.ana.Sync()
+	if doc, _ := m.Public.Get(1, "c", "r"); story.Show(doc["x"]) != "[2,3]" && len(m.conflicts()) == 0 {
+		t.Errorf("the figures are %v, with no conflict", doc["x"])
+	}
+}

@@ -25,8 +25,8 @@ func (j *valuesJudge) total(sum *fact) (total int) {
 		overdraws := min(now, e.typed) >= 0 && now+e.typed-e.shown < 0
 		switch {
 		case j.lenient && now == e.typed && overdraws && j.isKept(e):
-		case j.lenient && now == e.typed && j.isSaidToStand(e):
-		case j.lenient && overdraws && j.isSaidToStand(e):
+		case j.lenient && now == e.typed && j.isSaidToStand(e, total):
+		case j.lenient && overdraws && j.isSaidToStand(e, total):
 			total = e.typed*e.unit + total%e.unit // finer units keep their remainder
 		default:
 			total += (e.typed - e.shown) * e.unit
@@ -50,12 +50,11 @@ func (j *valuesJudge) wonSides(e sumEntry) (sides []lens.Set) {
 // isKept reports whether an overdraft has no conflict. One whose difference is added must have one.
 func (j *valuesJudge) isKept(e sumEntry) bool { return len(j.wonSides(e)) == 0 }
 
-// isSaidToStand reports whether a conflict has an entry's figure, in any unit, as its winning side. A finer unit may have a remainder too.
-func (j *valuesJudge) isSaidToStand(e sumEntry) bool {
+// isSaidToStand reports whether a conflict has an entry's figure, in any unit, as its winning side. A finer unit has the total's remainder too.
+func (j *valuesJudge) isSaidToStand(e sumEntry, total int) bool {
 	return slices.ContainsFunc(j.wonSides(e), func(set lens.Set) bool {
 		name := j.server.Translator().NameWrite(&lens.Stamp{}, set).Field
-		unit := j.fields[name].unit
-		return number(set.Value.Decode())*unit/max(unit, e.unit) == e.typed*e.unit/max(unit, e.unit)
+		return number(set.Value.Decode()) == (e.typed*e.unit+total%e.unit)/j.fields[name].unit
 	})
 }
 
