@@ -1788,3 +1788,8 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A column of the database's owner kept an erased value in the sink](owners-column-kept-an-erased-value-in-the-sink.md)
 - [An unchanged row was bad if a rule had frozen its record](unchanged-row-was-bad-if-a-rule-froze-its-record.md)
 - [An upsert of release 0.4 conflicted with its own last run](upsert-of-0.4-conflicted-with-itself.md)
+- [After an amendment, a move of an item had a needless conflict](a-move-after-an-amendment-has-a-needless-conflict.md)
+- [An amendment kept the order that a wrong lens had given](an-amendment-keeps-the-wrong-order.md)
+- [An amendment removed one figure in place of another](an-amendment-removes-the-wrong-figure.md)
+- [An amendment wiped a map that a wrong lens had shown as unset](an-amendment-wipes-a-map-that-was-shown-as-unset.md)
+- [A write that could not be corrected removed a figure that was spelled alike](an-uncorrected-write-removes-a-like-figure.md)

@@ -35,18 +35,26 @@ func (s *step) corrected(f *compiledField, w *lens.Write) (*lens.Write, placing)
 		s.note.bases = slices.DeleteFunc(s.note.bases, func(noted lens.Set) bool { return noted.Slot == w.Slot })
 		right, isFound := s.rightBase(f, w)
 		if !isFound {
-			return w, baseLost
+			return w, f.uncorrected(w, false)
 		} else if right == w.Base.Apply(w.Value) {
 			return w, placed
 		} else if _, ok := f.transplant(w, right); !ok || s.selectsOthers(f, w, right) || s.mispairs(f, w, right) {
-			if f.items != nil && f.items.Has(f.slots[f.index(w.Slot)]) || f.Rule(f.index(w.Slot)) == schema.MergeText {
-				return w, baseLost
-			}
-			return w, unpaired
+			return w, f.uncorrected(w, true)
 		}
 		s.note.bases = append(s.note.bases, lens.Set{Slot: w.Slot, Value: right})
 	}
 	return f.asNoted(w, &s.note), placed
+}
+
+// uncorrected returns what is known of a write that could not be corrected, although its base may have been found.
+func (f *compiledField) uncorrected(w *lens.Write, isBaseFound bool) placing {
+	switch own := f.index(w.Slot); {
+	case f.items != nil && f.items.KeepsIDs(f.slots[own]): // an id that is missing has been removed or moved, which is an ordinary race
+		return placed
+	case !isBaseFound || f.items != nil && f.items.Has(f.slots[own]) || f.Rule(own) == schema.MergeText:
+		return baseLost
+	}
+	return unpaired
 }
 
 // mispairs reports whether a former lens shows an item of the right base as another than the one that a transplant takes it for.

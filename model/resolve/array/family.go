@@ -65,8 +65,13 @@ func Compile(catalog *schema.Catalog, slots []*lens.Slot, head, latest uint32) *
 // items inside theirs, and lenses that keep hidden ids, in every version of the catalog.
 func (f *Field) CanPack() bool { return f.packs }
 
-func needsOpenItems(s *lens.Slot) bool {
-	return !items.CanPack(s.Def.Type) || slices.ContainsFunc(s.Route(), func(h *lens.Hop) bool { return !keepsIDs(h) })
+// KeepsIDs reports whether a slot's items have the same hidden ids whatever the functions of its lenses are.
+func (f *Field) KeepsIDs(s *lens.Slot) bool { return f.Has(s) && !computesIDs(s) }
+
+func needsOpenItems(s *lens.Slot) bool { return !items.CanPack(s.Def.Type) || computesIDs(s) }
+
+func computesIDs(s *lens.Slot) bool {
+	return slices.ContainsFunc(s.Route(), func(h *lens.Hop) bool { return !keepsIDs(h) })
 }
 
 // FamilyOf returns the family that has a slot as a form, or nil.
