@@ -1793,3 +1793,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An amendment removed one figure in place of another](an-amendment-removes-the-wrong-figure.md)
 - [An amendment wiped a map that a wrong lens had shown as unset](an-amendment-wipes-a-map-that-was-shown-as-unset.md)
 - [A write that could not be corrected removed a figure that was spelled alike](an-uncorrected-write-removes-a-like-figure.md)
+- [No node was ready while all disks stalled](no-node-is-ready-while-all-disks-stall.md)

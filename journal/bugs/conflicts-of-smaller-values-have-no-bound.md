@@ -11,3 +11,5 @@
 **Tests.** `TestConflictsOverManySmallerValuesAreBounded` in `internal/shard/decide`, and those of `internal/shard/quota`. No test in the project has a section of over a gibibyte. That was played once: release 0.4 stored one of 1.38 GB, and after an upgrade the conflicts could be listed and the tablet's delete was applied. An erasure had not ended after 20 s, and was not watched further.
 
 **Cost.** In a space with over 256 MiB of conflicts, each edit that opens another reads its record. An edit that finds no room is rejected as `quota_exceeded` and kept, so it can be retried.
+
+**Review.** An independent test of this fix, by a model, filled the conflicts of ten records, each of which was refused after 36 saves, and restarted the node. Of a tablet's five small edits, only the one that would open a conflict in a full record was rejected, and it was kept. A clear and a delete of full records were applied. Conflicts over a single text of 15,000 bytes grew too slowly to reach the bound: 1,408 saves took 150 s on a busy machine.

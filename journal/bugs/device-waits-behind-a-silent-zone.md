@@ -11,3 +11,5 @@
 **Tests.** "devices seldom try only the nodes of one zone…" and "a race that has failed is followed by one among other nodes" in `js/client/test/dialling.test.ts`.
 
 **Cost.** None.
+
+**Review.** An independent test of this fix, by a model, read the change, and showed what remains: `lookUp` still begins with the first URL, so each one waits 10 s while that node is paused.

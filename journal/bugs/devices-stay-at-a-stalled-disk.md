@@ -13,3 +13,5 @@ To run each local read so that it can be abandoned was rejected, since it would 
 **Test.** `TestANodeWhoseDiskStallsSendsItsClientsElsewhereUntilItAnswers` in `internal/replication/cluster`.
 
 **Cost.** A device that knows only that node is refused meanwhile, although some of its requests could have been relayed. A node that only reads syncs its log every other second at most. A disk whose reads hang while its writes work is not noticed.
+
+**Review.** An independent test of this fix, by a model, hung the disk of a single node, and two and three disks of three, for 15 s under edits and reads. No node stopped, no edit was lost, and the single node stayed ready and kept its tablet. But [no node was ready while all disks stalled](no-node-is-ready-while-all-disks-stall.md), which has been mended.

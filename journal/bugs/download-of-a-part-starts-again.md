@@ -15,3 +15,5 @@ To go on regardless, and then send each record with a newer cell, was rejected. 
 **Cost.** The token is eight bytes longer, each record of a page is hashed, and the first pull under a new index reads all that the device has so far.
 
 **What remains.** The download still starts again if one of those records has changed, or if its pages had all been sent and its rounds had not. To mend that, a device would have to be able to replace single pages.
+
+**Review.** An independent test of this fix, by a model, read the digest and the token, and found no way to resume over a changed record. A token of release 0.4 does not parse, so its download begins again. It showed what remains: with one of her jobs edited between connections, a user had none after 40 connections in one run, and needed 37 in another, where 10 do otherwise.

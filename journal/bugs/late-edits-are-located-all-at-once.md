@@ -13,3 +13,5 @@ A search in strict breadth-first order was rejected: under a deadline it advance
 **Tests.** `TestLateEditsAreDecidedHoweverManySpacesTheirRecordsHavePassed` and `TestALateEditDoesNotWaitForTheShardOfALaterOne` in `internal/shard/routing`.
 
 **Cost.** None is known. One record that has passed so many spaces that following it alone takes over 10 s is still not found.
+
+**Review.** An independent test of this fix, by a model, read the search, and ran three runs of load with moves, backlogs and faults on three nodes (26,591 edits). One passed. Two failed the checker over an open form whose removal of an item was needlessly listed as rejected, which release 0.4 does too. In one of those, at a load average of over 400, two backlogs also took over four minutes, so devices were compared while edits still arrived, and differed. That slowness was not traced. It showed what remains: an edit to a job that has passed through 400 spaces, with zones 60 ms apart, had no verdict in 70 s.

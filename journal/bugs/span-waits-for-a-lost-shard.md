@@ -11,3 +11,5 @@
 **Test.** `TestNoSpaceIsStagedWhileAShardOfThePushIsSilent` in `internal/shard/routing`.
 
 **Cost.** A span makes one read of each of its shards, at the same time, where it made one in all. That has not been measured. A shard that is lost between that read and its share still holds the place for one turn.
+
+**Review.** An independent test of this fix, by a model, ran three runs of load with moves, backlogs and faults on three nodes (26,591 edits), with 392 rulings, and traced [none of their failures](late-edits-are-located-all-at-once.md) to a span. But an arbiter whose three disks are nearly full still answers the question, and then can neither commit nor rule. The staged space of a shard with room then took no edit for over 20 s, as in release 0.4. That is open.

@@ -463,3 +463,26 @@ func TestAFullNodeThatCanNoLongerFollowKeepsItsCopy(t *testing.T) {
 	})
 	f.verifyReplicas()
 }
+
+// As when the storage that they share stalls. A load balancer would be left with no node.
+func TestNodesWhoseDisksAllStallKeepTheirClients(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, stalled, third := f.roles(0)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	f.disks[stalled].hang.Lock()
+	defer f.disks[stalled].hang.Unlock()
+	f.write(leader, 1)
+	f.awaitUnready(stalled, "disk does not answer")
+	for _, i := range []int{leader, third} {
+		f.disks[i].hang.Lock()
+		defer f.disks[i].hang.Unlock()
+	}
+	writer.Go(func() { _, _ = f.put(f.context(), f.node(leader), 0, 0) }) // it only has to reach their disks
+	f.eventually(func() error {
+		if node := f.node(stalled); node.IsCutOff() || node.Err() != nil {
+			return errors.New("the node sends its devices to others that are no better off")
+		}
+		return nil
+	})
+}

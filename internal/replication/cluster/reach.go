@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 )
@@ -32,6 +33,8 @@ type reach struct {
 	// isolation is the same, but counts from when most of some shard's voters last answered, even if none of them led.
 	isolation int
 	next      int // the shard to ask about
+	// hearsOnlyUnfit is [replica.Core.HearsOnlyUnfit] as of the last tick.
+	hearsOnlyUnfit atomic.Bool
 }
 
 // note takes word of a shard's leader that is so many ticks old.
@@ -51,6 +54,7 @@ func (r *reach) noteVoters() {
 func (r *reach) tick(n *Node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.hearsOnlyUnfit.Store(n.loop.core.HearsOnlyUnfit())
 	r.silence++
 	shards := n.groups[placement.Directory+1 : len(n.layout.Load().Groups)]
 	for i := range shards {
@@ -88,9 +92,9 @@ func (n *Node) hearsALeader() bool {
 // isStalled reports whether the node waits for its disk. It can then neither read its replicas nor take a new map, although it answers pings.
 func (n *Node) isStalled() bool { return isClosed(n.formed) && n.storage.isStalled.Load() }
 
-// followsAnother reports whether some group is led by another node, to which this one's clients could go.
-func (n *Node) followsAnother() bool {
-	if !isClosed(n.formed) {
+// hasRefuge reports whether this node's clients could go elsewhere: some group is led by another node, and not all others are in trouble too.
+func (n *Node) hasRefuge() bool {
+	if !isClosed(n.formed) || n.loop.reach.hearsOnlyUnfit.Load() {
 		return false
 	}
 	for group := range len(n.layout.Load().Groups) {
