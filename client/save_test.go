@@ -189,6 +189,17 @@ func TestOneFormsSaveCountsOnlyWhileItStands(t *testing.T) {
 		must.Get(saveWhole(c.hers, shown, work))
 		hasWork(c)
 	})
+	run("it cancels a colleague's change to a sum", func(c *crew) {
+		c.boWrites(jobs, "j", fields{"stock": 10})
+		shown := job(c.hers)
+		c.boWrites(jobs, "j", fields{"stock": 12})
+		for _, gate := range []string{"Red", "Blue", "Green"} {
+			must.Get(saveWhole(c.hers, shown, fields{"stock": 8, "site": fields{"gate": gate}}))
+			if c.sync(c.ana); fmt.Sprint(job(c.hers).Fields["stock"]) != "10" {
+				c.Errorf("the job is %v", job(c.hers).Fields)
+			}
+		}
+	})
 	run("it is rejected and dismissed", func(c *crew) {
 		rules := `{version: 1, rules: [{name: key, collection: jobs, valid: 'site.key != "Bent"'}]}`
 		must.Get(admin.New(c.url, "").PublishRules(c.ctx, model.File{Name: "rules.yaml", Source: rules}))

@@ -7,7 +7,7 @@ The list came first, never heard of an undo or a retry, and knew all of a save's
 
 ## The rule
 
-Only the notes, and what has become of their edits, say which saves count. A launch keeps beside them only which object made a note, and the values behind its digests.
+Only the notes, and what has become of their edits, say which saves count. A launch keeps beside them only which object made a note, and the values behind its digests. In the SDK that object also keeps its own notes, in case the stored ones go.
 
 1. The earlier saves are those from equal values and those that went on from them, through rejected ones too, until one returns to those values.
 2. One that stands or is held counts while the record has its change.
@@ -35,8 +35,11 @@ Only the notes, and what has become of their edits, say which saves count. A lau
 
 The code did not shrink. The second memory's rules have gone, but finding repeated items is new in both clients. The SDK grew by about 0.9 KB gzipped, and its size guard rose from 129,300 to 130,300 bytes.
 A form that saves from an older `shown` reads the notes at each save, as before. Over 1,000 offline keystrokes from the first `shown`, on a busy machine, release 0.4 took about 9 ms of CPU for each. Our first version took 16, and it takes 4 now that each edit's notes are read once. From the saved values, both take about 2.
-If the device has dropped its history since, the form is judged as a restored one.
-A form whose record has left a full device, where there is no history, can repeat its save in the SDK. We have not mended that.
+
+**Review.** An independent test, by a model, played random twins of one form, of which one kept its first `shown`, beside a colleague, on release 0.4 and on this rule.
+It found two silent repeats that were new: [a sum that a save had brought back](bugs/form-repeats-a-save-that-cancelled-a-colleagues.md), and [saves whose notes had gone](bugs/open-form-forgets-its-saves-with-their-notes.md). Both are mended.
+Sixty forms that release 0.4 had saved, with 49 edits pending, ended with the same records when they were restored on this SDK as on that one.
+A form that saves from an older `shown` which a query gave has more listed now: `maybe_repeated` came in 50 of 60 stories, against 23, and comes again with each save.
 
 ## Changed tests
 

@@ -1,5 +1,6 @@
 // Promised (docs/reference/sdk.md): a form's earlier save counts for just as much as it has really written, and only while that stands.
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { CLIENTS, copyOf, jobsWith, settle } from "./form-users.js";
 import { SPACE, story, World } from "./world.js";
 
@@ -106,6 +107,57 @@ async function sdkDevice() {
   for (const id of ["j", "k"]) await w.post(1, { op: "create", collection: "jobs", id, set: JOB });
   return [w, await w.device(1)];
 }
+
+story("a save that has brought a sum back to the shown figure is not repeated", async () => {
+  const [w, ana] = await sdkDevice();
+  const shown = ana.s.jobs.get("j");
+  const restock = { set: { stock: 12 }, base: { stock: 10 } };
+  await w.post(1, { op: "update", collection: "jobs", id: "j", ...restock });
+  for (const values of [{ stock: 8 }, { stock: 8, title: "Pump" }, { stock: 8, hours: 2 }]) {
+    await ana.s.jobs.update(shown, values);
+    await ana.sync();
+    assert.equal((await w.get(1, "jobs", "j")).stock, 10);
+  }
+});
+
+const LOSSES_OF_NOTES = {
+  "another job is erased": (w) => w.cli("erase", "record", SPACE, "jobs", "k", "--version", 1),
+  async "later edits fill the history"(_, ana) {
+    const title = () => randomBytes(100_000).toString("hex");
+    for (let i = 0; i < 30; i++) await (await ana.s.jobs.update("k", { title: title() })).verdict;
+  },
+};
+
+for (const [when, loseNotes] of Object.entries(LOSSES_OF_NOTES))
+  story(`an open form undoes nothing of a colleague's after ${when}`, async () => {
+    const [w, ana] = await sdkDevice();
+    const bo = await w.device(1);
+    const shown = ana.s.jobs.get("j");
+    await ana.s.jobs.update(shown, WORK);
+    await w.settle();
+    await bo.s.jobs.update("j", (job) => void Object.assign(job, JOB, { visits: [] }));
+    await w.settle();
+    await loseNotes(w, ana);
+    await ana.sync();
+    await ana.s.jobs.update(shown, { ...WORK, title: "Pump" });
+    await ana.sync();
+    const { title, status, stock, visits } = await w.get(1, "jobs", "j");
+    assert.deepEqual([title, status, stock, visits, ana.db.rejected], ["Pump", "open", 10, [], []]);
+  });
+
+story("an open form repeats a rejected save after another job is erased", async () => {
+  const [w, ana] = await sdkDevice();
+  const shown = ana.s.jobs.get("j");
+  w.publishRules(1, AT_MOST_A_DAY);
+  await ana.s.jobs.update(shown, { ...WORK, hours: 80 });
+  await ana.sync();
+  LOSSES_OF_NOTES["another job is erased"](w);
+  await ana.sync();
+  await ana.s.jobs.update(shown, { ...WORK, hours: 8 });
+  await ana.sync();
+  const { status, stock, visits } = await w.get(1, "jobs", "j");
+  assert.deepEqual([status, stock, visits.map(({ who }) => who)], DONE);
+});
 
 story("a save that fails inside a transaction writes nothing", async () => {
   const [, ana] = await sdkDevice();

@@ -88,7 +88,7 @@ func (f *form) findEarlier(present map[string]any) error {
 			shows = is
 		}
 		// The record must still have a save's change. Only its own form can know that somebody else has undone it, and must leave that so.
-		if exact != "" && last.by == mine.by && isWhole && (isStale(field) || mine.by.isHeld() || f.isLastByColleague(&field)) {
+		if exact != "" && last.by == mine.by && isWhole && (isStale(field) || mine.by.isHeld() || !f.isPutBack(&field, saves)) {
 			found.saved, isKnown = exact.Decode(), true
 		} else if last != nil && (last.by.isHeld() || isStale(field)) {
 			found.saved, isKnown = last.Fields[field.Path].given(was, is, shows)
@@ -121,9 +121,15 @@ func lastOf(saves []save, test func(save) bool) *save {
 	return nil
 }
 
-func (f *form) isLastByColleague(field *lens.Saved) bool {
+// isPutBack reports, of a field that is as it was shown, whether this device has undone some saves of it. If one of them is its last
+// write, that has only cancelled a colleague's, as when one adds to a sum what the other takes.
+func (f *form) isPutBack(field *lens.Saved, saves []save) bool {
 	last := f.device.t.LastWrite(field, f.shown)
-	return last != nil && last.Author != f.device.Author
+	isLast := func(s save) bool {
+		_, isChanged := s.Fields[field.Path]
+		return isChanged && s.by.Writer == last.Op.Writer && s.by.Seq == last.Op.Seq
+	}
+	return last == nil || last.Author == f.device.Author && !slices.ContainsFunc(saves, isLast)
 }
 
 // checkUnseen is for a record that the device neither shows nor remembers. The save fails if it would have to guess which items

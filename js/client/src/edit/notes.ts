@@ -14,6 +14,7 @@ import type { SpaceView } from "../view/space-view.js";
 import { mayBeCopyOf } from "./copies.js";
 import { goesOn, itemsOf } from "./overlap.js";
 import { storedAs } from "./stored-field.js";
+import type { Write } from "./writer.js";
 
 /** Deeper than any valid value, so a cycle ends here. */
 const MAX_DEPTH = 40;
@@ -72,11 +73,15 @@ export function givenBy(
   return stands ? given : undefined;
 }
 
-/**
- * The digests of what a form has saved from one object, with the values of the latest. Only the notes say what has become of those
- * saves. `from` is of the object, which the app may change.
- */
-type SavedValues = Map<string, Plain | undefined> & { from?: string; rows: Rows };
+/** A save of this launch. Only the latest keep their values. */
+interface OwnSave {
+  note: SaveNote;
+  values?: Plain;
+  fate: Write["fate"];
+}
+
+/** What a form has saved from one object, by the digest of that. `from` is of the object, which the app may change. */
+type SavedValues = Map<string, OwnSave> & { from?: string; rows: Rows };
 
 const savedValues = new WeakMap<object, SavedValues>();
 
@@ -85,12 +90,26 @@ export function valuesFrom({ rows }: SpaceView, shown: Plain, from?: string) {
   return saved?.rows === rows && saved.from === from ? saved : undefined;
 }
 
-export function keepValues(view: SpaceView, shown: Plain, note: SaveNote, values: Plain): void {
-  const { from, saved } = note;
+export function keepValues(view: SpaceView, shown: Plain, save: OwnSave): void {
+  const { from, saved } = save.note;
   const all = valuesFrom(view, shown, from) ?? Object.assign(new Map(), { from, rows: view.rows });
   all.delete(saved!);
-  savedValues.set(shown, all.set(saved!, values));
-  if (all.size > MAX_VALUES) all.set([...all.keys()].at(-MAX_VALUES - 1)!, undefined);
+  savedValues.set(shown, all.set(saved!, save));
+  if (all.size > MAX_VALUES) [...all.values()].at(-MAX_VALUES - 1)!.values = undefined;
+}
+
+/**
+ * Returns some edits with the notes of an open form's own saves, which an erasure may have blanked, or which may have gone with the
+ * history. Any edit that is still kept says what has become of its save.
+ */
+export function withOwnNotes({ replica }: SpaceView, edits: NotedEdit[], own?: SavedValues) {
+  const byKey = new Map(edits.map((edit) => [edit.key, edit]));
+  const lost = [...(own?.values() ?? [])].flatMap(({ note, fate: { edit } }) => {
+    const kept = edit && byKey.get(edit.key);
+    return edit && !kept?.note.from && isOwn(edit, replica.user) ? { ...edit, ...kept, note } : [];
+  });
+  const placeOf = ({ key }: NotedEdit) => +key || Number.MAX_VALUE; // an edit with no key is the newest
+  return lost.length > 0 ? [...edits, ...lost].sort((a, b) => placeOf(a) - placeOf(b)) : edits;
 }
 
 /** By the rows of the queue and of the rejected edits, which never change. */
@@ -169,6 +188,6 @@ export function savesFrom(edits: NotedEdit[], shown: string) {
     const all = byPath.get(path) ?? [];
     const counted = all.filter(({ stands, isHeld }) => stands || isHeld);
     const made = new Set(counted.map(({ note }) => note.saved)); // a retry has the same note
-    return { counted, isWhole: all.every(({ note }) => made.has(note.saved)) };
+    return { all, counted, isWhole: all.every(({ note }) => made.has(note.saved)) };
   };
 }

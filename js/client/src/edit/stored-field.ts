@@ -40,17 +40,17 @@ export const isColleagues = ({ rows }: SpaceView, cell?: Cell): boolean =>
 /** Returns a list with those inside it, at any depth. */
 export const listsIn = (list: Shape): Shape[] => [list, ...list.lists.flatMap(listsIn)];
 
-/** Reports whether another device has made the latest write to a field, or to any entry of a list. */
-export function isLastByColleague(
+/** Returns the latest write to a field, or to any entry of a list. */
+export function lastWriteAt(
   view: SpaceView,
   shape: Shape,
   shown: Plain,
   path: readonly string[],
-): boolean {
+): Cell | undefined {
   const { stored, root, isItem } = storedAs(view, shape, shown.id as string);
   const field = isItem ? stored.fields[0] : stored.fields.find(isAt(path));
-  if (field) return isColleagues(view, lastWrite(view, root, field));
+  if (field) return lastWrite(view, root, field);
   const entries = descendants(view, root, stored.lists.filter(isAt(path)).flatMap(listsIn));
   const cells = entries.slice(1).flatMap(({ table, id }) => view.record(table, id).cells);
-  return isColleagues(view, cells.sort((a, b) => b.stamp.position - a.stamp.position)[0]);
+  return cells.sort((a, b) => b.stamp.position - a.stamp.position)[0];
 }
