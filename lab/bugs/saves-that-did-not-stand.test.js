@@ -200,3 +200,19 @@ story("a form whose job has left can have several edits listed by one save", asy
     ["invalid", "maybe_repeated"],
   );
 });
+
+story("a form that was opened in its job's former space has no earlier saves", async () => {
+  const [w] = await sdkDevice();
+  const south = "south:depot";
+  const [ana, bo] = [await w.device(1, [SPACE, south]), await w.device(1, [SPACE, south])];
+  await ana.s.jobs.update(ana.s.jobs.get("j"), { stock: 8 });
+  await w.settle();
+  const shown = ana.s.jobs.get("j");
+  await bo.s.jobs.increment("j", "stock", -1);
+  await bo.s.jobs.move("j", south);
+  LOSSES_OF_NOTES["another job is erased"](w);
+  await w.settle();
+  const { jobs } = ana.db.space(south);
+  await jobs.update(shown, { ...shown, title: "Pump" });
+  assert.deepEqual([jobs.get("j").stock, ana.db.rejected], [7, []]);
+});
