@@ -1794,3 +1794,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An amendment wiped a map that a wrong lens had shown as unset](an-amendment-wipes-a-map-that-was-shown-as-unset.md)
 - [A write that could not be corrected removed a figure that was spelled alike](an-uncorrected-write-removes-a-like-figure.md)
 - [No node was ready while all disks stalled](no-node-is-ready-while-all-disks-stall.md)
+- [A form whose job had moved was judged as a restored one](form-of-a-moved-job-is-judged-as-restored.md)
+- [A form repeated a save that had cancelled a colleague's change to a sum](form-repeats-a-save-that-cancelled-a-colleagues.md)
+- [An open form forgot its saves when their notes went](open-form-forgets-its-saves-with-their-notes.md)

@@ -12,3 +12,5 @@ which there was no room.
 **Test.** "a full store of format 5 connects" in `js/client/test/format.test.ts`.
 
 **Cost.** None.
+
+**Review.** An independent test, by a model, ran the test in four copies at once, and it hung in each. It waited on `db.subscribe`, which does not fire for records. It now polls for the record, and passed 8 of 8 such runs.

@@ -14,3 +14,5 @@ absorbed must stay on show. We did not take the proposal to drop an applied edit
 **Test.** `TestADeviceThatHasFilledItsDiskWorksOnOnceItHasSynced` in `client/full_linux_test.go`.
 
 **Cost.** Syncing may use 896 KiB of the reserve, in place of 1 MiB. The format is unchanged.
+
+**Review.** An independent test, by a model, played this story again, and 40 seconds of random work on a disk that filled now and then, with 5 kills. All 120 comparisons with the server agreed.

@@ -11,3 +11,5 @@
 **Test.** `TestAnIntegerThatWouldBeRoundedIsRefused` in `client/native/abi_test.go`.
 
 **Cost.** None.
+
+**Review.** An independent test, by a model, found that a query's bound is refused too, so a Kotlin query up to `Long.MAX_VALUE` now fails as `invalid`, where release 0.4 answered it. Such a bound must be left out.

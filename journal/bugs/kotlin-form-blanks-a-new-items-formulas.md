@@ -12,3 +12,5 @@ stay. This also serves Swift, with no change there.
 **Test.** `TestANewEntryOfAFormGetsItsFormulas` in `client/native/abi_test.go`.
 
 **Cost.** None.
+
+**Review.** An independent test, by a model, checked that no null which an app means is lost to a default. A field with a default cannot be null in the generated Kotlin and Swift types.
