@@ -1797,3 +1797,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A form whose job had moved was judged as a restored one](form-of-a-moved-job-is-judged-as-restored.md)
 - [A form repeated a save that had cancelled a colleague's change to a sum](form-repeats-a-save-that-cancelled-a-colleagues.md)
 - [An open form forgot its saves when their notes went](open-form-forgets-its-saves-with-their-notes.md)
+- [A former writer to the whole space passed for a user of release 0.4](former-clerk-passes-for-a-user-of-04.md)

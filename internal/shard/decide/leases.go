@@ -79,8 +79,8 @@ func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (boo
 	})
 }
 
-// openLeases returns a subject's leases, and reports whether they are new. A space gives a subject with a part her row when it meets her,
-// so one whom it has met and who has none came under a release that gave no leases, or with a token for the whole.
+// openLeases returns a subject's leases, and reports whether they are new. A space with scopes gives a subject her row when it meets her,
+// so one whom it has met and who has none came under a release that gave no leases, or by an edit from before the scopes.
 func openLeases(tx *lead.Tx, subject string, wasMet bool, now time.Time) (_ rules.Leases, areNew bool) {
 	leases, hasRow := findLeases(tx.View, subject)
 	if !hasRow && wasMet {
@@ -101,7 +101,7 @@ func beginLeases(tx *lead.Tx, m *Meeting, now time.Time) {
 	}
 }
 
-// beginLeases comes before the first guarded edit of a work has the space meet its subject.
+// beginLeases comes before an edit has a space with scopes meet its subject, and before the first guarded edit of a work.
 func (w *work) beginLeases() {
 	if leases, areNew := openLeases(w.tx, w.request.Subject, w.standing.met != 0, time.UnixMilli(int64(w.now))); areNew {
 		saveLeases(w.tx, w.request.Subject, leases, len(leases))

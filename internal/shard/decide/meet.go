@@ -56,7 +56,8 @@ func (w *work) meet() {
 	if w.request.Subject == "" || w.run.Forbidden || w.isGuest() || w.run.Redo != nil {
 		return
 	}
-	if !w.hasBegunLeases && w.isGuarded() {
+	isNewToScopes := w.standing.met == 0 && w.tx.Translator().Catalog().Rules().HasScopes()
+	if !w.hasBegunLeases && (isNewToScopes || w.isGuarded()) {
 		w.hasBegunLeases = true
 		w.beginLeases()
 	}

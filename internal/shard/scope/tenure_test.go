@@ -128,6 +128,15 @@ func TestANewcomerWhoSendsBeforeSheDownloadsGetsNoTrust(t *testing.T) {
 	expect(t, "another's", cleo.isTrespassing(`update jobs j-bo {"notes": "Done"}`), true)
 }
 
+func TestAFormerWriterToTheWholeSpaceGetsNoTrust(t *testing.T) {
+	r, _, _ := twoJobs(t) // which the dispatcher has written, with no download
+	tablet := r.device("dispatcher", nil)
+	r.send(decide.Caller{Subject: "erp", Author: "erp"}, 1, r.ops(1, r.head(), `create jobs later {"assignee": "bo"}`))
+	tablet.sync()
+	expect(t, "a job that she has made", tablet.isTrespassing(`update jobs j-bo {"notes": "Done"}`), false)
+	expect(t, "another's", tablet.isTrespassing(`update jobs later {"notes": "Done"}`), true)
+}
+
 // The backup was taken before she came. The handover has returned ahead of her edit, and the edit that gave her Bo's job is lost.
 func TestARestoreThatHasForgottenHerStillTakesHerWork(t *testing.T) {
 	r, _, _ := twoJobs(t)
