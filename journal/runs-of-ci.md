@@ -1,0 +1,35 @@
+# Every full run of CI since release 0.4, and why it failed
+
+Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had other tests and builds on it too, at a load average of 300 to 550.
+
+| Commit | Machine | Result | Cause of each failure |
+|---|---|---|---|
+| `dde7f46d` | Crowded | Failed in 15 minutes | [The browser had no fonts](bugs/packaged-browser-has-no-fonts-outside-tmp.md). The fault suite's judge did not know the new conflict over an untranslated value. The law of imports settled a conflict that no longer opens |
+| `c20b04d5` | Crowded | Failed in 15 minutes | See below |
+
+## The second run
+
+| Test | Cause |
+|---|---|
+| The Kotlin crew of ordinary use | The product: [new work released an edit that a rule had refused](bugs/refused-edit-is-released-by-new-work.md) |
+| Five tests of arrays | The product: a replica replayed a corrected write otherwise. The package had not been run after that change |
+| The game of a record's life | Its judge did not know that an edit is now held for a move that a restore has undone |
+| `TestErasuresAreAppliedAgainAfterARestore` | [The test raced the restore's own erasure](bugs/test-of-erasing-again-races-the-restores-own-erasure.md) |
+| The SDK's test of a full store of format 5 | The test waited for the wrong thing |
+| Chromium's quota | Time. Its log shows a steady 200 writes in 20 s, where the whole test takes 10 s on a calmer machine. The disk was shared |
+| The SDK's process that is killed while it writes | Probably time too, since its neighbours were several times slower than usual. It logs no progress, so that is inferred |
+
+## Runs of parts
+
+- **`make test-upgrade` from release 0.4** first failed twice. [The judge of crews was wrong](bugs/judge-blames-a-retry-that-undoes-a-twin-reordering.md). And `release01/upgrade`, which only computes, passed Go's limit of ten minutes on eight cores that nine checkouts shared.
+- **All Go packages, on `f804a2ab`,** had five failures that separate changes had caused together. One was [the product's](bugs/held-refusal-does-not-name-its-rule.md).
+- **The Makefile was broken for twenty minutes,** by a new target that a careless replacement had put inside another line. `make test-changed` could not run meanwhile, so the tests of that time were repeated by hand, and less often.
+
+## The tests that are a new experiment each time
+
+These ran on `9b9281a3`, at load averages from 35 to 567.
+
+| Test | Runs | Failed |
+|---|---|---|
+| `TestShortRun` | 30 | 0 |
+| `lab/upgrade/seeds.test.mjs`, of five seeds | 30 | 1, in which [the test was wrong](bugs/upgrade-check-expects-a-conflict-from-after-the-kill.md) |
