@@ -377,3 +377,6 @@ Each entry describes the system as it was when the entry was written, figures in
 - [What a cursor covers](what-a-cursor-covers.md)
 - [One memory of a form's saves](one-memory-of-saves.md)
 - [Where an upsert keeps what a row said](what-a-row-said.md)
+- [Every full run of CI since release 0.4, and why it failed](runs-of-ci.md)
+- [Two typed figures that race: a trial that has not landed](typed-figures.md)
+- [What the first fixes to release 0.4 cost](what-the-fixes-to-04-cost.md)

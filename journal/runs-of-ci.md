@@ -5,7 +5,7 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | Commit | Machine | Result | Cause of each failure |
 |---|---|---|---|
 | `dde7f46d` | Crowded | Failed in 15 minutes | [The browser had no fonts](bugs/packaged-browser-has-no-fonts-outside-tmp.md). The fault suite's judge did not know the new conflict over an untranslated value. The law of imports settled a conflict that no longer opens |
-| `c20b04d5` | Crowded | Failed in 15 minutes | See below |
+| `23e7fcfd` | Crowded | Failed in 15 minutes | See below |
 
 ## The second run
 
