@@ -1798,3 +1798,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A form repeated a save that had cancelled a colleague's change to a sum](form-repeats-a-save-that-cancelled-a-colleagues.md)
 - [An open form forgot its saves when their notes went](open-form-forgets-its-saves-with-their-notes.md)
 - [A former writer to the whole space passed for a user of release 0.4](former-clerk-passes-for-a-user-of-04.md)
+- [After a restore, an edit stayed held for good if the source made its item again in another space](source-makes-a-child-where-edits-cannot-find-it.md)

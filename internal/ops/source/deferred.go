@@ -1,12 +1,14 @@
 package source
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/segmentio/encoding/json"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -70,6 +72,30 @@ func (s *shadow) deferPart(part deferred) {
 
 func (s *shadow) dropPart(batch int64) {
 	s.Deferred = slices.DeleteFunc(s.Deferred, func(d deferred) bool { return d.Batch == batch })
+}
+
+// findFirstSpaces has the deferred create of a child go where it first went, if its parent has moved on from there since the restore.
+// It then follows the parent, and so can the edits that devices made to it in that space. They would otherwise stay held there.
+func (p *planning) findFirstSpaces(ctx context.Context) error {
+	for i := range p.touched {
+		row := &p.touched[i]
+		parts := p.shadows[row.key].Deferred
+		if row.table.parent == nil || len(parts) == 0 {
+			continue
+		}
+		first, parent := parts[0].Values.text(spaceOf), parts[0].Values.text(parentOf)
+		_, present := p.locate(row.table, row.id)
+		if first == "" || parent == "" || first == present {
+			continue
+		}
+		seen, err := p.Client.Look(ctx, first, row.table.parent.shape.Name, parent, p.Version)
+		if err != nil && !admin.Is(err, model.Quarantined) && !admin.Is(err, model.Forbidden) {
+			return err
+		} else if err == nil && seen.Record != nil && seen.Space == present {
+			row.firstSpace = first
+		}
+	}
+	return nil
 }
 
 // aimAtPart has known show the record as the first deferred part found it, and the shadow show it as that left it, until the function

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -168,4 +169,30 @@ func TestARowThatIsDeletedWhileItsCreateWaitsStopsNoOther(t *testing.T) {
 	w.follow(w.source())
 	w.selects("", "UPDATE shapeshift_source.problems SET retry = now(); SELECT kind FROM shapeshift_source.problems WHERE id = 'p2'")
 	w.passes()
+}
+
+func TestAChildThatWaitsWhileItsParentMovesIsFoundByEditsToItsFirstSpace(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	ana, bo, dir := w.device(1), w.device(1), w.backUp()
+	must.Get(ana.Space("d1:a").Edit(lens.NamedOp{Op: "create", Collection: "jobs.parts", ID: "hers", Parent: "j2", Set: fields{"qty": 1}}))
+	w.sync(ana)
+	w.settles()
+	w.sql("INSERT INTO part VALUES ('erps', 'j2', 'nut', 1); UPDATE part SET qty = qty + 1 WHERE wo_id = 'j2'")
+	w.settles()
+	w.sync(bo)
+	must.Get(bo.Space("d1:a").Update("jobs.parts", "erps", fields{"qty": 104}))
+	w.sync(bo)
+	w.settles()
+	w.sql("UPDATE wo SET crew = 'b' WHERE id = 'j2'")
+	w.settles()
+	stop()
+
+	w.restore(dir)
+	w.follow(w.source())
+	w.shows("d1:b", "jobs.parts", "erps", fields{"qty": 2})
+	w.sync(ana, bo)
+	w.shows("d1:b", "jobs.parts", "erps", fields{"qty": 104})
+	w.settles()
+	w.hasConflicts(0)
 }

@@ -42,6 +42,8 @@ type touch struct {
 	transactions []uint64
 	// wasHeld says that the cluster has refused the row before.
 	wasHeld bool
+	// firstSpace is where its step must be sent, if that is not where its parent is. See [planning.findFirstSpaces].
+	firstSpace string
 	// change is nil unless it could be worked out from this row alone.
 	change *change
 }
@@ -82,6 +84,8 @@ func (r *session) plan(ctx context.Context, events []event) (*planning, error) {
 	if err := p.apply(ctx, events); err != nil {
 		return nil, err
 	} else if err := p.loadAncestors(ctx, p.shadows, p.known); err != nil {
+		return nil, err
+	} else if err := p.findFirstSpaces(ctx); err != nil {
 		return nil, err
 	}
 	p.adoptRecordsElsewhere()
@@ -344,7 +348,7 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 	} else if slices.ContainsFunc(c.ops, func(op string) bool { return len(op) > admin.BodyBytes-editBytes }) {
 		return nil, errors.New("the change is too large for one edit")
 	}
-	s.ops, s.was = c.ops, c.was
+	s.ops, s.was, s.space = c.ops, c.was, cmp.Or(row.firstSpace, space)
 	if to := after.text(spaceOf); t.parent == nil && to != space {
 		delete(s.was, spaceOf)
 		p.batch.Moves = append(p.batch.Moves, move{Table: t.name, ID: row.id, From: space, To: to, IsMade: shadow.Arrived == to})
