@@ -1799,3 +1799,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An open form forgot its saves when their notes went](open-form-forgets-its-saves-with-their-notes.md)
 - [A former writer to the whole space passed for a user of release 0.4](former-clerk-passes-for-a-user-of-04.md)
 - [After a restore, an edit stayed held for good if the source made its item again in another space](source-makes-a-child-where-edits-cannot-find-it.md)
+- [A node whose disk hung still took a revoked token, after the fix for that](hung-disk-stops-the-first-poll-of-revocations.md)

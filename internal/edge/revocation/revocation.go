@@ -242,16 +242,17 @@ func (l *List) Latest(ctx context.Context) (auth.Cutoffs, error) {
 // Adopt takes in the revocations of another copy. It returns once the other nodes have had time to read them.
 func (l *List) Adopt(ctx context.Context, cutoffs auth.Cutoffs) error {
 	wereNew, err := l.give(ctx, cutoffs)
+	l.save()
 	if err == nil && wereNew && !pause.For(ctx, 2*pollEvery) {
 		return ctx.Err()
 	}
 	return err
 }
 
-// give adds to the directory's list those of some revocations that it lacks.
+// give adds to the directory's list those of some revocations that it lacks. It does not wait for the disk, since the poller calls it.
 func (l *List) give(ctx context.Context, cutoffs auth.Cutoffs) (wereNew bool, _ error) {
 	for ; len(cutoffs) > 0; wereNew = true {
-		length, err := l.refresh(ctx)
+		length, err := l.read(ctx, l.node.List)
 		some := l.unlisted(cutoffs)
 		if err != nil || len(some) == 0 {
 			return wereNew, err
