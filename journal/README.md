@@ -380,3 +380,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Every full run of CI since release 0.4, and why it failed](runs-of-ci.md)
 - [Two typed figures that race: a trial that has not landed](typed-figures.md)
 - [What the first fixes to release 0.4 cost](what-the-fixes-to-04-cost.md)
+- [Independent tests of restores, backups and upgrades](independent-tests-of-restores.md)

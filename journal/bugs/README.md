@@ -1800,3 +1800,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A former writer to the whole space passed for a user of release 0.4](former-clerk-passes-for-a-user-of-04.md)
 - [After a restore, an edit stayed held for good if the source made its item again in another space](source-makes-a-child-where-edits-cannot-find-it.md)
 - [A node whose disk hung still took a revoked token, after the fix for that](hung-disk-stops-the-first-poll-of-revocations.md)
+- [A device with a part of a space loses an edit untold when every disk is put back](device-with-a-part-loses-an-edit-to-old-disks.md)
+- [A move that is held after a restore can be made although its token has been revoked](held-move-outlives-its-token.md)
