@@ -19,6 +19,8 @@ var (
 	link        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
+	// knownIssues is that section of the README, or that whole page.
+	knownIssues = regexp.MustCompile(`(?ms)^## Known issues$.*?^## |\A# Known issues$.*`)
 	// citation is a page that a comment or a message names.
 	citation = regexp.MustCompile(`\b(?:docs|docs/reference|journal|lab|spec)/[\w-]+\.md\b`)
 	// expectedFailure is how Vitest and node:test mark one.
@@ -59,14 +61,14 @@ func TestTheIndexesAreComplete(t *testing.T) {
 	}
 }
 
-// Words are counted as `wc -w` does, with code and tables.
+// Words are counted as `wc -w` does, with code and tables. The known issues do not count, since no bug may be left out for want of room.
 const (
 	maxReadmeWords = 1300
 	maxGuideWords  = 45_000 // in all of docs/*.md
 )
 
 func TestTheManualIsShort(t *testing.T) {
-	words := func(page string) int { return len(strings.Fields(read(t, page))) }
+	words := func(page string) int { return len(strings.Fields(knownIssues.ReplaceAllString(read(t, page), ""))) }
 	if count := words("README.md"); count > maxReadmeWords {
 		t.Errorf("the README has %d words, and may have %d", count, maxReadmeWords)
 	}
@@ -85,7 +87,7 @@ func TestTheKnownIssuesListEveryExpectedFailure(t *testing.T) {
 	listed := append(links(t, "docs/known-issues.md"), links(t, "docs/reference/limits.md")...)
 	for _, file := range files(t, ".go", ".js", ".mjs", ".ts", ".tsx") {
 		isKnown := strings.HasSuffix(file, "known_test.go") || strings.Contains(file, ".test.") && expectedFailure.MatchString(read(t, file))
-		if isKnown && !slices.Contains(listed, file) {
+		if isScript, _ := path.Match("lab/open/*/*.mjs", file); (isKnown || isScript) && !slices.Contains(listed, file) {
 			t.Errorf("neither docs/known-issues.md nor docs/reference/limits.md lists %s", file)
 		}
 	}

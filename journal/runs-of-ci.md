@@ -12,10 +12,12 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | Test | Cause |
 |---|---|
 | The Kotlin crew of ordinary use | The product: [new work released an edit that a rule had refused](bugs/refused-edit-is-released-by-new-work.md) |
-| Five tests of arrays | The product: a replica replayed a corrected write otherwise. The package had not been run after that change |
+| The source, through kills and a restore | The product, in release 0.4 too: [a child was made where its held edit could not find it](bugs/source-makes-a-child-where-edits-cannot-find-it.md). The first guess was that PostgreSQL's slow recoveries had used up the time |
+| Five tests of arrays | The product: [a move after an amendment had a needless conflict](bugs/a-move-after-an-amendment-has-a-needless-conflict.md). The package had not been run after that change |
 | The game of a record's life | Its judge did not know that an edit is now held for a move that a restore has undone |
 | `TestErasuresAreAppliedAgainAfterARestore` | [The test raced the restore's own erasure](bugs/test-of-erasing-again-races-the-restores-own-erasure.md) |
 | The SDK's test of a full store of format 5 | The test waited for the wrong thing |
+| `TestEachOpCountsOnceOnTheRecordThatItsAuthorMeant` | Probably time. Its nodes were writing until the deadline, it then passed 17 runs, and when starved it is as slow on release 0.4 |
 | Chromium's quota | Time. Its log shows a steady 200 writes in 20 s, where the whole test takes 10 s on a calmer machine. The disk was shared |
 | The SDK's process that is killed while it writes | Probably time too, since its neighbours were several times slower than usual. It logs no progress, so that is inferred |
 

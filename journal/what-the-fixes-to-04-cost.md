@@ -33,8 +33,9 @@ The first copy's median is 8% lower, and just below the earlier range. It now re
 
 ## Known, and not measured here
 
-- The SDK's core has grown from 129 to 133 KB, gzipped, and its test's limit with it. Most of that is a chunk that is no longer fetched on demand.
+- The SDK's core has grown from 129 to 134 KB, gzipped, and its test's limit with it. Most of that is a chunk that is no longer fetched on demand.
 - On a busy machine, an upsert of 50,000 changed rows took 7.8 to 8.0 s, where it had taken 6.9 to 7.7.
 - On a busy machine, 200 removals from a map with hidden fields took 2.9 s, against 1.8 under release 0.4.
+- On a busy machine, to import one row with no id into 100,000 records took 3.4 s, against 0.1.
 - An app that names only a load balancer makes about 1.9 handshakes a return. The simulated fleet names every node, so its figures do not show that.
 - A guarded edit reads its record's lineage, a push across shards reads each of them once more, and the SDK goes through its chunks' names at a launch. The benchmarks of the depot, of returns and of a tablet would show those.
