@@ -381,3 +381,5 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Two typed figures that race: a trial that has not landed](typed-figures.md)
 - [What the first fixes to release 0.4 cost](what-the-fixes-to-04-cost.md)
 - [Independent tests of restores, backups and upgrades](independent-tests-of-restores.md)
+- [Independent tests of devices](independent-tests-of-devices.md)
+- [Independent tests of the PostgreSQL source](independent-tests-of-the-source.md)

@@ -1802,3 +1802,18 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A node whose disk hung still took a revoked token, after the fix for that](hung-disk-stops-the-first-poll-of-revocations.md)
 - [A device with a part of a space loses an edit untold when every disk is put back](device-with-a-part-loses-an-edit-to-old-disks.md)
 - [A move that is held after a restore can be made although its token has been revoked](held-move-outlives-its-token.md)
+- [A flipped bit in the key of a queued edit leaves edits unsent, and the SDK says that it is synced](flipped-bit-in-a-queued-edits-key-goes-unnoticed.md)
+- [A form repeats its change if another screen has brought its sum back to the figure that it showed](form-repeats-a-save-once-its-sum-is-back.md)
+- [A browser that is over its quota can be launched again without its acknowledged edits](full-browser-relaunches-without-acknowledged-edits.md)
+- [A record that a Go app creates from a generated struct gets zeros in place of its defaults and formulas](go-create-from-a-struct-skips-defaults.md)
+- [A Go download starts again from its first byte if its link is down for over a minute](go-download-starts-again-after-a-minute.md)
+- [Kotlin's and Swift's `create` leave out a value that equals its default](kotlin-create-drops-a-value-that-equals-its-default.md)
+- [A Kotlin or Swift query with the bound `Long.MAX_VALUE` fails as `invalid`](native-query-refuses-the-largest-long.md)
+- [One refused row gives later sums in its request needless conflicts](one-refused-row-opens-conflicts-over-other-sums.md)
+- [After any erasure, an open Go form can bring back an item that a colleague has removed](open-go-form-brings-back-an-item-after-an-erasure.md)
+- [A restored Go form's change to a sum conflicts with itself](restored-go-form-conflicts-with-itself-over-a-sum.md)
+- [A deleted child keeps its row if the source's role cannot read a table that refers to it](source-cannot-delete-a-child-without-more-grants.md)
+- [After a restore, a returning edit is refused or held in some long days with the PostgreSQL source](source-days-fail-after-a-restore.md)
+- [The source doubles a sum whose column is added with its figures](source-doubles-a-sum-column-added-with-its-figures.md)
+- [After a table is rewritten, the source waits for every open transaction](source-stalls-after-a-table-is-rewritten.md)
+- [A sum that is lowered during the source's upgrade is listed as `restored`](source-upgrade-lists-a-lowered-sum-as-restored.md)
