@@ -383,3 +383,5 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Independent tests of restores, backups and upgrades](independent-tests-of-restores.md)
 - [Independent tests of devices](independent-tests-of-devices.md)
 - [Independent tests of the PostgreSQL source](independent-tests-of-the-source.md)
+- [Independent tests of the fixes to access](independent-tests-of-access.md)
+- [Independent tests of waits, disks and the core under faults](independent-tests-of-limits.md)

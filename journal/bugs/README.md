@@ -1817,3 +1817,8 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The source doubles a sum whose column is added with its figures](source-doubles-a-sum-column-added-with-its-figures.md)
 - [After a table is rewritten, the source waits for every open transaction](source-stalls-after-a-table-is-rewritten.md)
 - [A sum that is lowered during the source's upgrade is listed as `restored`](source-upgrade-lists-a-lowered-sum-as-restored.md)
+- [Every look-up waits for a silent first node](every-look-up-waits-for-a-silent-first-node.md)
+- [A shard with nearly full disks stops a space on another shard](full-shard-stops-a-space-on-another.md)
+- [A Go app with a part of a space cannot download its files](go-device-with-a-part-cannot-download-files.md)
+- [A late edit gets no verdict if its job has moved hundreds of times](late-edit-never-finds-a-much-moved-job.md)
+- [A tablet keeps erased values after a launch of the SDK of release 0.3](refused-launch-of-the-old-sdk-keeps-erased-values.md)
