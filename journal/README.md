@@ -385,3 +385,5 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Independent tests of the PostgreSQL source](independent-tests-of-the-source.md)
 - [Independent tests of the fixes to access](independent-tests-of-access.md)
 - [Independent tests of waits, disks and the core under faults](independent-tests-of-limits.md)
+- [Independent tests of imports](independent-tests-of-imports.md)
+- [Independent tests of merging](independent-tests-of-merging.md)

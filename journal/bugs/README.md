@@ -1822,3 +1822,16 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A Go app with a part of a space cannot download its files](go-device-with-a-part-cannot-download-files.md)
 - [A late edit gets no verdict if its job has moved hundreds of times](late-edit-never-finds-a-much-moved-job.md)
 - [A tablet keeps erased values after a launch of the SDK of release 0.3](refused-launch-of-the-old-sdk-keeps-erased-values.md)
+- [A recount overwrites a hidden sum with no conflict](a-recount-overwrites-a-hidden-sum.md)
+- [An amendment changes the ids of computed rows, so a stored id names no row](an-amendment-changes-the-ids-of-computed-rows.md)
+- [A removal takes the wrong member if a wrong lens showed a set's own members](an-amendment-misses-a-set-with-the-same-members.md)
+- [An offline write stays on an entity that an amendment has replaced](an-offline-write-stays-on-a-replaced-entity.md)
+- [The first upsert after an upgrade conflicts needlessly with offline work](first-upsert-after-an-upgrade-conflicts-with-offline-work.md)
+- [An import of rows with no ids reads their whole collection](import-of-rows-with-no-ids-reads-the-whole-collection.md)
+- [A row at an older version replaces somebody's enum value with no conflict](row-at-an-older-version-replaces-an-enum-value.md)
+- [The sink keeps an erased value if a trigger refuses both updates and inserts](sink-keeps-an-erased-value-if-a-trigger-refuses-inserts-too.md)
+- [An item's unchanged row is bad on every night once its former holder has moved](unchanged-row-is-bad-once-its-items-former-holder-has-moved.md)
+- [An upsert makes an erased item with no id again](upsert-brings-back-an-erased-item-with-no-id.md)
+- [A newly filled cell that equals its default is not written](upsert-drops-a-cell-that-equals-its-default.md)
+- [An upsert leaves a value behind when two subjects take turns with one source](upsert-leaves-a-value-when-two-subjects-take-turns.md)
+- [A webhook is not told of an amendment in a quiet space](webhook-of-a-quiet-space-is-not-told-of-an-amendment.md)
