@@ -7,6 +7,7 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `dde7f46d` | Crowded | Failed in 15 minutes | [The browser had no fonts](bugs/packaged-browser-has-no-fonts-outside-tmp.md). The fault suite's judge did not know the new conflict over an untranslated value. The law of imports settled a conflict that no longer opens |
 | `23e7fcfd` | Crowded | Failed in 15 minutes | See below |
 | `68072e7e` | Shared, at a load average of about 130 | `make test` passed. We stopped it in the upgrades, to run a later commit | `make test-upgrade` had passed on `c95eb667` |
+| `028eb009` | Quiet | Failed in 17 minutes, in the upgrades | [The mended check of upgrades was wrong in a new way](bugs/upgrade-check-expects-a-conflict-from-after-the-kill.md) |
 
 ## The second run
 

@@ -8,6 +8,9 @@
 The log shows that: the entry has the time of the restart, and the entries before it that of the kill. Today's release applies edits to deleted records, as the changelog of 0.2 says, so it asks the rule, and goes on holding the edit. Nothing is lost.
 The first guess was that the upgrade had dropped a stored conflict. The five like it from before the kill were all there.
 
-**The fix** is to the test. In the stage of the killed cluster, an edit that is still held stands for its conflict. If the conflict were there as well, that would be a difference. The other three stages are as they were, and compare the kept edits too.
+**The fix** is to the test. In the stage of the killed cluster, an edit that is still held stands for its conflict. The other three stages are as they were, and compare the kept edits too.
 
 **Review.** A second reading, by a model, found this sound, and looser in one way. It asks which edits are held after the upgrade, so this stage would pass an upgrade that held a rejected edit again and dropped its conflict. The other three stages would fail.
+
+**That fix was itself wrong, and failed a run of CI.** It took every held edit to have no conflict. But release 0.1 logs the conflict first and ends the hold afterwards, so a kill between the two leaves both. The kept folders showed the same three conflicts and holds in both releases.
+The test now excuses only a conflict that is missing, for an edit that the upgraded cluster holds and release 0.1 no longer does. That is narrower than the first fix. It has had no second reader.

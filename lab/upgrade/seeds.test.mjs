@@ -353,11 +353,8 @@ const isHeld = (all, id) =>
       ),
   );
 
-/**
- * Leaves out the conflicts of edits that are still held. Release 0.1 may have been killed before it had tried one again, and have
- * then rejected it for its deleted record. Later releases go on holding it, since they apply edits to deleted records.
- */
-async function unlessHeld(w, all) {
+/** Returns, for each held edit, what the name of its conflict with a delete would have in it. */
+async function heldEdits(w) {
   const held = [];
   for (const space of SPACES)
     for (const kept of await w.pages(
@@ -366,11 +363,19 @@ async function unlessHeld(w, all) {
     ))
       if (kept.code === "rule_undecided")
         held.push(` delete of ${kept.subject} ${kept.time} by `);
-  return Object.fromEntries(
-    Object.entries(all).filter(
-      ([name]) => !held.some((edit) => name.includes(edit)),
-    ),
-  );
+  return held;
+}
+
+/**
+ * Leaves out each conflict that the cluster lacks for an edit which it still holds, and release 0.1 does not. That release may have
+ * been killed before it had tried the edit again, and have then rejected it for its deleted record. Later releases go on holding it.
+ */
+async function unlessHeld(w, all, heldByOld) {
+  const held = (await heldEdits(w)).filter((edit) => !heldByOld.includes(edit));
+  const shown = await snapshot(w);
+  const isWanted = ([name]) =>
+    name in shown || !held.some((edit) => name.includes(edit));
+  return Object.fromEntries(Object.entries(all).filter(isWanted));
 }
 
 const sums = (all) =>
@@ -411,6 +416,7 @@ for (let seed = FIRST; seed <= LAST; seed++)
     );
     await sleep(3000); // it looks for unfinished work once a second
     const expected = await snapshot(w);
+    const heldByOld = await heldEdits(w);
     w.command("backup", w.at("last"));
     await w.stop();
     copy(w.at("cluster"), w.at("stopped"));
@@ -428,7 +434,10 @@ for (let seed = FIRST; seed <= LAST; seed++)
     const held = await repeat(w, unanswered);
     const roaming = [...held, ...contested(unanswered)];
     const narrow = (all) => inAnySpace(roaming, beside(unanswered)(all));
-    agree("killed", await settle(w, await unlessHeld(w, expected), narrow));
+    agree(
+      "killed",
+      await settle(w, await unlessHeld(w, expected, heldByOld), narrow),
+    );
     const kept = await snapshot(w);
     for (const id of held)
       assert.ok(isHeld(kept, id), `${id} has no held edit`);
