@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Plays lab/scenarios/national.yaml on many machines. Run each step from the root of a checkout, on the machines that it names.
+# Plays a scenario on many machines. Run each step from the root of a checkout, on the machines that it names.
 #
 #   lab/bench/machines.sh keys             once; then copy KIT to every machine
 #   lab/bench/machines.sh serve I          on server I, counting from 0; its zone is I modulo 3
@@ -8,19 +8,18 @@
 #   lab/bench/machines.sh load I/N         on each of N generators
 #   lab/bench/machines.sh run I/N NAME [ARGUMENTS OF fleet run]
 #
-# SERVERS lists the servers' host names, with spaces between. Each gets the first CORES (3) of its machine, with the memory, caches and
-# share of the fleet that so many have in 18 nodes of 8. SHARE (CORES) sets that share apart from the cores.
+# SERVERS lists the servers' host names, with spaces between. Each gets the first CORES (3) of its machine, and SERVE_FLAGS.
+# SCENARIO (national) names a file of lab/scenarios, and SCALE (1) is the share of its fleet. Real SDK clients do not ride along.
 # KIT (bin) has the programs shapeshift and machines, and the keys. STATE has a server's data, and RESULTS all that is measured.
-# Two weeks away is ABSENCE (48h) of colleagues' edits, and EMPTY (0.5) of those devices download everything. SERVE_FLAGS go to the nodes.
 # Gather each machine's RESULTS in a directory of its own under DIR, and `machines table DIR NAME` says where the time went.
 set -euo pipefail
-[ $# -ge 1 ] || { sed -n '2,15s/^# \?//p' "$0" >&2; exit 2; }
+[ $# -ge 1 ] || { sed -n '2,14s/^# \?//p' "$0" >&2; exit 2; }
 kit=${KIT:-bin} state=${STATE:-/var/tmp/shapeshift} results=${RESULTS:-/var/tmp/shapeshift-results} cores=${CORES:-3}
-share=${SHARE:-$cores} bin=$kit/shapeshift key=$kit/keys/shapeshift.key
+bin=$kit/shapeshift key=$kit/keys/shapeshift.key
 read -ra servers <<<"${SERVERS:?name the servers}"
 list() { local joined; joined=$(printf "$1," "${servers[@]}"); echo "${joined%,}"; }
 export SHAPESHIFT_CA=$kit/keys/ca.crt SHAPESHIFT_URL=$(list https://%s:7400)
-scenario=(lab/scenarios/national.yaml --auth-key "$key" --loaders 96 --scale "$(awk "BEGIN { print ${#servers[@]} * $share / 144 }")")
+scenario=("lab/scenarios/${SCENARIO:-national}.yaml" --auth-key "$key" --loaders 96 --scale "${SCALE:-1}")
 mkdir -p "$results"
 
 case $1 in
@@ -32,10 +31,10 @@ serve)
 	host=${servers[$2]}
 	[ "$2" != 0 ] || [ -d "$state" ] || "$bin" cluster found --data "$state"
 	echo "https://$host:7400" >"$results/url"
-	GOMEMLIMIT=${GOMEMLIMIT:-$((share * 3300))MiB} exec taskset -c 0-$((cores - 1)) "$bin" serve --data "$state" --pid-file "$results/pid" \
+	GOMEMLIMIT=${GOMEMLIMIT:-$((cores * 3300))MiB} exec taskset -c 0-$((cores - 1)) "$bin" serve --data "$state" --pid-file "$results/pid" \
 		--public-url "https://$host:7400" --advertise "$host:7500" --seeds "$(list %s:7500)" --zone $(($2 % 3)) --auth-key "$key.pub" \
 		--peer-ca "$SHAPESHIFT_CA" --{peer,tls}-cert="$kit/keys/$host.crt" --{peer,tls}-key="$kit/keys/$host.key" \
-		--cache-bytes $((share << 25)) --indexed-ids $(((share << 30) / 60)) --history-bytes $((share << 28)) ${SERVE_FLAGS:-} >>"$results/server.log" 2>&1
+		${SERVE_FLAGS:-} >>"$results/server.log" 2>&1
 	;;
 stop)
 	pid=$(cat "$results/pid")
@@ -50,7 +49,6 @@ load)
 	;;
 run)
 	"$bin" fleet run "${scenario[@]}" --worker "$2" --meet "$3" --report "$results/$3.json" --timelines "$results/$3.timelines" \
-		--set waves.1.absence="${ABSENCE:-48h}" --set waves.1.empty="${EMPTY:-0.5}" --set fleet.lift_links=20s --set timeout=6m \
 		--set checks.riders=0 --set checks.history_records=5000 --set checks.replicas=0.002 "${@:4}" >"$results/$3.log" 2>&1 &
 	echo $! >"$results/pid"
 	wait $!

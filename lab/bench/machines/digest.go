@@ -19,6 +19,8 @@ type homecoming struct {
 	// At is in seconds of the timed phase. The others are in milliseconds, and Waits has one for each of [report.Stages].
 	At, Millis float64
 	Waits      []float64
+
+	generator *machine
 }
 
 func digest(dir, name string) {

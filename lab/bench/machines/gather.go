@@ -39,7 +39,11 @@ func gather(dir, name string) *run {
 		}
 		m.report = must(report.Read(filepath.Join(m.dir, name+".json")))
 		r.origin, r.generators = float64(m.report.Start.UnixMilli())/1e3, append(r.generators, m)
-		r.returns = append(r.returns, decodeAll[homecoming](must(gzip.NewReader(must(os.Open(filepath.Join(m.dir, name+".returns.gz"))))))...)
+		returns := decodeAll[homecoming](must(gzip.NewReader(must(os.Open(filepath.Join(m.dir, name+".returns.gz"))))))
+		for i := range returns {
+			returns[i].generator = m
+		}
+		r.returns = append(r.returns, returns...)
 	}
 	if len(r.servers) == 0 || len(r.generators) == 0 {
 		log.Fatalf("%s must have a directory of results for each server and each generator", dir)
@@ -105,4 +109,12 @@ func sum[T any](items []T, figure func(T) float64) (total float64) {
 		total += figure(item)
 	}
 	return total
+}
+
+func group[T any, K comparable](items []T, key func(T) K) map[K][]T {
+	groups := map[K][]T{}
+	for _, item := range items {
+		groups[key(item)] = append(groups[key(item)], item)
+	}
+	return groups
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -20,7 +21,7 @@ var edits = metric("device_edits_total")
 // print writes the run's tables in Markdown.
 func (r *run) print() {
 	// Slow links keep their devices for as long as the scenario lets them, whatever the machines do.
-	good := filter(r.returns, func(h homecoming) bool { return h.Link == "good" && h.Millis < report.Never })
+	good := filter(r.returns, func(h homecoming) bool { return (h.Link == "good" || h.Link == "") && h.Millis < report.Never })
 	ofServer := func(m *machine) []homecoming {
 		return filter(good, func(h homecoming) bool { return h.Node == m.address })
 	}
@@ -35,17 +36,18 @@ func (r *run) print() {
 	spread("A server had folded everything", r.servers, func(m *machine) float64 { return m.folded(drained(m)) })
 
 	printRequests(good)
+	r.printTail(filter(good, func(h homecoming) bool { return h.Crew != "hot" }))
 	printUse("A server, with live edits alone", r.servers, liveFrom, liveTo)
 	printUse(fmt.Sprintf("A server, in the first %.0f s of the storm", mostDrained), r.servers, 0, mostDrained)
 	printUse("A generator, meanwhile", r.generators, 0, mostDrained)
 
-	header("Server, last first", "Drained, s", "Devices", "Edits a second", "Cores", "µs an edit", "Stolen cores", "Commit, ms", "Outage p50, ms", "p99")
+	header("Server, last first", "Drained, s", "Devices", "Edits a second", "Cores", "µs an edit", "Stolen cores", "Commit, ms", "Synced p50, ms", "p99")
 	slices.SortFunc(r.servers, func(a, b *machine) int { return cmp.Compare(drained(b), drained(a)) })
 	for _, m := range r.servers {
 		rate := func(count func(sample) float64) float64 { return m.rate(0, min(drained(m), mostDrained), count) }
-		outage := filter(ofServer(m), func(h homecoming) bool { return h.Wave == "outage" && h.Crew != "hot" })
+		returns := filter(ofServer(m), func(h homecoming) bool { return h.Crew != "hot" })
 		row(m.address, drained(m), float64(len(ofServer(m))), rate(edits), rate(cpu), 1e6*rate(cpu)/rate(edits), rate(func(s sample) float64 { return s.Stolen }),
-			1e3*rate(metric("cluster_proposal_seconds_sum"))/rate(metric("cluster_proposal_seconds_count")), quantile(outage, 0.5, took), quantile(outage, 0.99, took))
+			1e3*rate(metric("cluster_proposal_seconds_sum"))/rate(metric("cluster_proposal_seconds_count")), quantile(returns, 0.5, took), quantile(returns, 0.99, took))
 	}
 	r.printStages("live edits alone", liveFrom-profileSeconds/2, liveTo+2)
 	r.printStages("the storm", 0, mostDrained)
@@ -66,18 +68,13 @@ func (m *machine) folded(after float64) float64 {
 // printRequests gives, for each wave, what the middle tenth of the devices and the slowest hundredth waited for.
 func printRequests(returns []homecoming) {
 	header(slices.Concat([]string{"Devices on good links, in ms", "Synced", "Dials"}, report.Stages)...)
-	kinds := map[string][]homecoming{}
-	var names []string
-	for _, h := range returns {
-		name := h.Wave
+	kinds := group(returns, func(h homecoming) string {
 		if h.Crew == "hot" {
-			name = "hot crews"
+			return "hot crews"
 		}
-		if kinds[name] = append(kinds[name], h); len(kinds[name]) == 1 {
-			names = append(names, name)
-		}
-	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
+		return h.Wave
+	})
+	for _, name := range slices.Sorted(maps.Keys(kinds)) {
 		all := slices.SortedFunc(slices.Values(kinds[name]), func(a, b homecoming) int { return cmp.Compare(a.Millis, b.Millis) })
 		describe := func(title string, at float64, some []homecoming) {
 			mean := func(figure func(homecoming) float64) float64 { return sum(some, figure) / float64(len(some)) }
