@@ -16,7 +16,7 @@ func (r *run) download(ctx context.Context, s *space, author string) (*replica.R
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	d := &downloader{run: r, replica: replica.New(r.translator, author), end: end}
-	network := r.network(r.urlsFor(int(r.downloads.Add(1))), "reader-"+author, s)
+	network := r.network(r.urlsFor(int(r.downloads.Add(1))), &signIn{subject: "reader-" + author}, s)
 	reading := session.New(network, d, s.name)
 	stop := reading.Start(ctx)
 	err := reading.Sync(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -26,8 +27,32 @@ func (d *device) KeepNode(note string) {
 	}
 }
 
+// longAbsence is the least after which the app has been launched again, and the balancer has been through a day's load.
+const longAbsence = 24 * time.Hour
+
+// useBeforehand leaves devices that are about to go away as a day's use would have. An app that stays open has its TLS session.
+// Their sessions are stopped again before it returns.
+func (r *run) useBeforehand(ctx context.Context, devices []*device) error {
+	if err := r.steerBeforehand(ctx, devices); err != nil {
+		return err
+	}
+	return each(ctx, devices, connectingDevices, func(step context.Context, d *device) error {
+		if version := d.writes.Number; d.empty || d.wave.Absence >= longAbsence || r.first.Version(version) == nil || r.first.Retired(version) {
+			return nil
+		}
+		for _, l := range d.lanes { // or its leaders would be warmer than the outage leaves them
+			d.session.Leave(l.space.name)
+			defer d.session.Follow(l.space.name)
+		}
+		defer d.disconnect()
+		d.start(ctx)
+		return d.sync(step)
+	})
+}
+
 // steerBeforehand gives devices the note that they would have by now, had they been in use before the run: that of the node which
 // leads their crew's shard at this moment. Nobody tells them of later changes. One that is to return with an empty store has none.
+// Leaders may have gone anywhere during a long absence, so the note is then of any node.
 func (r *run) steerBeforehand(ctx context.Context, devices []*device) error {
 	if fleet := r.scenario.Fleet; !fleet.Move || !fleet.Remember {
 		return nil
@@ -39,6 +64,9 @@ func (r *run) steerBeforehand(ctx context.Context, devices []*device) error {
 	leaders := r.steeredTo(status)
 	for _, d := range devices {
 		url := leaders[routing.Of(d.crew.space.name, status.FirstShards)]
+		if url != "" && d.absence != nil && d.wave.Absence >= longAbsence {
+			url = r.URLs[r.random(streamNote, d.index).IntN(len(r.URLs))]
+		}
 		if url != "" && (d.absence == nil || !d.empty) {
 			d.KeepNode(d.network.NoteOf(url))
 		}

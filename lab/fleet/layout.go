@@ -29,6 +29,8 @@ const (
 	streamWork
 	streamBack
 	streamLink
+	streamNote
+	streamToken
 )
 
 // A group is one depot, with its crews.
@@ -221,6 +223,7 @@ func (r *run) addSpace(g *group, name string, model *workload.Model) *space {
 func (r *run) newDevice(index int, seat seat, groups []*group) (*device, error) {
 	f, rng := &r.scenario.Fleet, r.random(streamDevice, index)
 	d := &device{run: r, index: index, author: fmt.Sprintf("%016x", rng.Uint64()), link: &f.Link}
+	d.signIn.subject = fmt.Sprint("user-", index)
 	versions, upgrade := f.Versions, uint32(0)
 	if len(f.Links) > 0 && (seat.wave == nil || seat.wave.Link == nil) {
 		d.route = newRoute(f, r.random(streamLink, index))

@@ -118,7 +118,7 @@ func (l *loader) load(ctx context.Context, urls []string) error {
 	s := l.space
 	// Each space has a subject of its own, since one that loaded them all would pass its quota.
 	subject := fmt.Sprintf("%s-%x", loaderAuthor, xxh3.HashString(s.name)>>40)
-	l.session = session.New(l.run.network(urls, subject, s), l, s.name)
+	l.session = session.New(l.run.network(urls, &signIn{subject: subject}, s), l, s.name)
 	stop := l.session.Start(ctx)
 	<-ctx.Done()
 	if stop(); context.Cause(ctx) != errLoaded {

@@ -64,6 +64,7 @@ func (d *device) stay(ctx, step context.Context) error {
 		}
 	}
 	d.applyRoute()
+	d.signIn.age(d.run.scenario.Fleet.TokenLife, d.run.random(streamToken, d.index))
 	return d.connect(ctx, step)
 }
 

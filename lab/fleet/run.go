@@ -387,8 +387,8 @@ func (r *run) sign(grant auth.Grant, life time.Duration) (string, error) {
 }
 
 // network returns how a user who edits these spaces, the first most of all, reaches the cluster.
-func (r *run) network(urls []string, user string, spaces ...*space) session.Network {
-	grant := auth.Grant{Subject: user}
+func (r *run) network(urls []string, user *signIn, spaces ...*space) session.Network {
+	grant := auth.Grant{Subject: user.subject}
 	for _, s := range spaces {
 		grant.Write = append(grant.Write, s.name)
 		for _, a := range s.archives { // the jobs left before the crew's space met this user
@@ -396,7 +396,9 @@ func (r *run) network(urls []string, user string, spaces ...*space) session.Netw
 		}
 	}
 	network := session.Network{URLs: urls, TLS: r.tls}
-	network.Token = func(context.Context) (string, error) { return r.sign(grant, r.scenario.Fleet.TokenLife) }
+	network.Token = func(context.Context) (string, error) {
+		return user.token(time.Now(), r.scenario.Fleet.TokenLife, func(life time.Duration) (string, error) { return r.sign(grant, life) })
+	}
 	if r.scenario.Fleet.Move {
 		network.Home = spaces[0].name
 	}
