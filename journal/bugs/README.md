@@ -1835,3 +1835,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A newly filled cell that equals its default is not written](upsert-drops-a-cell-that-equals-its-default.md)
 - [An upsert leaves a value behind when two subjects take turns with one source](upsert-leaves-a-value-when-two-subjects-take-turns.md)
 - [A webhook is not told of an amendment in a quiet space](webhook-of-a-quiet-space-is-not-told-of-an-amendment.md)
+- [Idle spaces stalled every edit](idle-spaces-stall-every-edit.md)

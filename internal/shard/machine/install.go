@@ -116,9 +116,8 @@ func (m *machine) transactionOf(c command.Command) (*command.Transaction, error)
 
 func (m *machine) installPassed(index uint64) {
 	for _, t := range m.entry.passed {
-		if m.replica.NoteInstalling(t.Transaction); len(t.Entries) > 0 {
-			m.replica.NoteAppend(t.Space, index)
-		}
+		m.replica.NoteInstalling(t.Transaction)
+		m.replica.NoteChange(t.Space, index, len(t.Entries) > 0)
 	}
 	m.shard.Install(index, m.entry.passed)
 	for _, t := range m.entry.passed {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -26,6 +25,8 @@ const (
 	// stormFoldBytes replaces minFoldBytes in a storm, which then lets a tail reach 1 MB. That costs a reader no more than the usual tail
 	// of a space of 5,000 records, and a small space's pages are packed once for many backlogs.
 	stormFoldBytes = (1 << 20) * 2 / 3
+	// leastShare is the least part of its interval for which any space waits, unless memory is short.
+	leastShare = 0.75
 	// rewriteBytes is about how much of a fold one transaction carries. The shard's other proposals wait behind that much.
 	rewriteBytes = 512 << 10
 )
@@ -51,8 +52,13 @@ func (s *spaceState) tailBytes() uint64 { return s.header.End - min(s.layout.Fol
 // hasDebt reports whether a fold would be due but for a storm. Each space waits for its own share of an interval, or spaces
 // that were filled together would all be folded together.
 func (u *Upkeep) hasDebt(s *spaceState) bool {
-	share := 0.75 + 0.5*float64(xxh3.HashStringSeed(s.name, s.layout.Folded))/math.MaxUint64
+	share := leastShare + 0.5*float64(xxh3.HashStringSeed(s.name, s.layout.Folded))/math.MaxUint64
 	return s.layout.Newest > s.layout.Folded || u.tailIntervals(s, minFoldBytes) >= share*u.shortage.dueAt()
+}
+
+// mayOweFold reports whether a space would have debt if it waited for the least share, under the worst shortage.
+func (u *Upkeep) mayOweFold(s *spaceState) bool {
+	return s.layout.Newest > s.layout.Folded || u.tailIntervals(s, minFoldBytes) >= leastShare*worstShortage.dueAt()
 }
 
 func (u *Upkeep) foldIsDue(s *spaceState) bool {
@@ -130,30 +136,6 @@ func (u *Upkeep) trim(tx *lead.Tx) {
 	tx.Trim(uint64(u.config.LogBytes), share)
 }
 
-// shareHistory brings the node's logs an eighth below their budget once they are over it, by cutting the longest to one
-// length. A quiet space therefore keeps all of its history, however busy the others are. Each node trims the spaces that it leads, and
-// takes the others' leaders to do likewise. The caller holds u.mu.
-func (u *Upkeep) shareHistory() {
-	room := uint64(u.config.HistoryBytes - u.config.HistoryBytes/8)
-	if u.history <= room {
-		u.historyShare = math.MaxUint64
-	}
-	if u.history <= uint64(u.config.HistoryBytes) {
-		return
-	}
-	sizes := make([]uint64, 0, len(u.spaces))
-	for _, s := range u.spaces {
-		sizes = append(sizes, s.layout.LogBytes)
-	}
-	slices.Sort(sizes)
-	for i, size := range sizes {
-		if u.historyShare = room / uint64(len(sizes)-i); size > u.historyShare {
-			break
-		}
-		room -= size
-	}
-}
-
 // HistoryBytes returns how much of the disk the node's logs take.
 func (u *Upkeep) HistoryBytes() int64 {
 	u.mu.Lock()
@@ -165,7 +147,7 @@ func (u *Upkeep) HistoryBytes() int64 {
 func (u *Upkeep) FoldDebt() (edits int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for _, s := range u.spaces {
+	for _, s := range u.watched {
 		if u.hasDebt(s) && u.mayWorkOn(s) {
 			edits += int64(s.header.Head - s.layout.Folded)
 		}

@@ -60,9 +60,11 @@ func (u *Upkeep) Load() Load { return *u.load.Load() }
 func (u *Upkeep) measureLoad(elapsed time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	u.measures++
+	u.unwatch(u.isAtRest)
 	u.measureShortage(u.memory())
 	var tails, intervals float64
-	for _, s := range u.spaces {
+	for _, s := range u.watched {
 		if u.foldIsDue(s) && u.mayWorkOn(s) {
 			tails, intervals = tails+1, intervals+min(u.tailIntervals(s, stormFoldBytes), longTail)
 		}

@@ -12,6 +12,8 @@ type shortage struct {
 	lag float64
 }
 
+var worstShortage = shortage{excess: 0.25}
+
 // lagPerExcess has folds stop resting once about five sixths of the memory is in use.
 const lagPerExcess = 16
 
@@ -25,7 +27,7 @@ func (u *Upkeep) measureShortage(used, bound int) {
 	}
 	u.shortage.excess = float64(min(used, bound)-bound/4*3) / float64(bound)
 	var dueBytes uint64
-	for _, s := range u.spaces {
+	for _, s := range u.watched {
 		if u.hasDebt(s) && u.mayWorkOn(s) {
 			dueBytes += s.tailBytes()
 		}

@@ -69,6 +69,9 @@ type Upkeep struct {
 
 	mu           sync.Mutex
 	spaces       map[spaceID]*spaceState
+	watched      []*spaceState // see watch.go
+	measures     int           // how often the load has been measured
+	unsurveyed   int           // the spaces of the last survey, less those that later reviews have made up for
 	leads        func(shard uint32) bool
 	sweep        []*spaceState // those that are due, in order of key
 	reviewed     time.Time
@@ -92,7 +95,9 @@ type spaceState struct {
 	busy   bool      // it is in the sweep, or a worker has it
 	rested time.Time // until which it is left alone after a failure
 	// trimmed is the layout that its last trim left, and could do no more for.
-	trimmed space.Layout
+	trimmed   space.Layout
+	isWatched bool
+	changed   int // the value of Upkeep.measures at its last change
 }
 
 // New returns upkeep that knows of no space yet.
@@ -127,6 +132,7 @@ func (u *Upkeep) Note(shard uint32, name string, h store.Header, appended, loose
 		u.history, s.layout = u.history+layout.LogBytes-s.layout.LogBytes, layout
 	}
 	s.header = h
+	u.watch(s)
 }
 
 // Forget drops the spaces of a replica that is being closed or replaced.
@@ -139,6 +145,7 @@ func (u *Upkeep) Forget(shard uint32) {
 			delete(u.spaces, id)
 		}
 	}
+	u.unwatch(func(s *spaceState) bool { return s.shard == shard })
 }
 
 // Run does the work for the shards that a leader leads, and measures the node's load, until ctx ends.
@@ -202,7 +209,7 @@ func (u *Upkeep) take(reviewAfter time.Duration) (_ *spaceState, tail float64) {
 	if now := time.Now(); len(u.sweep) == 0 && now.Sub(u.reviewed) >= reviewAfter {
 		u.reviewed = now
 		u.shareHistory()
-		for _, s := range u.spaces {
+		for _, s := range u.watched {
 			if !s.busy && (u.foldIsDue(s) || u.trimIsDue(s)) && u.mayWorkOn(s) && (reviewAfter == 0 || now.After(s.rested)) {
 				s.busy, u.sweep = true, append(u.sweep, s)
 			}
@@ -223,7 +230,7 @@ func (u *Upkeep) take(reviewAfter time.Duration) (_ *spaceState, tail float64) {
 func (u *Upkeep) Due() (names []string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for _, s := range u.spaces {
+	for _, s := range u.watched {
 		if s.busy || u.mayWorkOn(s) && (u.hasDebt(s) || u.trimIsDue(s)) {
 			names = append(names, s.name)
 		}

@@ -24,8 +24,8 @@ import (
 const (
 	// passEvery is the pause between two passes over the spaces that have been edited, and coldPassEvery replaces it while some shard is cold.
 	passEvery, coldPassEvery = 500 * time.Millisecond, 20 * time.Millisecond
-	// Every sweepPasses passes it looks at all the spaces that it has warmed, since a fold or an erasure may come long after an edit.
-	sweepPasses = 10
+	// A deputy that has fallen behind still looks for erasures, every erasurePasses passes.
+	erasurePasses = 10
 	// It writes at most bytesPerSecond to the scratch file, whose disk also has the log that every edit waits for.
 	bytesPerSecond, burstBytes = 512 << 20, 16 << 20
 	// maxColdTime is the longest that a node puts off being ready, or leading a shard, in order to warm up.
@@ -234,16 +234,17 @@ func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica
 		return w.writes.WaitN(ctx, min(bytes, burstBytes)) == nil
 	}
 	applied := replica.Shard.Applied()
-	if s.passes++; s.passes%sweepPasses == 0 {
-		s.applied = 0
-	}
-	names, _ := replica.SpacesSince(s.applied)
+	s.passes++
+	names := replica.ChangedSince(s.applied)
 	for _, name := range names {
 		layout, isStale := s.layoutOf(replica, name)
-		if !isStale || replica.IsStaged(name) {
+		if !isStale {
+			continue
+		} else if replica.IsStaged(name) {
+			applied = s.applied // the next pass comes back to it
 			continue
 		} else if !isLed && w.mayFallBehind(s) {
-			if s.passes%sweepPasses == 0 {
+			if s.passes%erasurePasses == 0 {
 				w.forgetErased(replica, names)
 			}
 			return

@@ -91,10 +91,7 @@ func TestADeputyFollowsAFoldThatComesLongAfterTheLastEdit(t *testing.T) {
 	r := newRig(t)
 	r.pass()
 	r.Fold(crew)
-	for range 10 {
-		r.pass()
-	}
-	if r.misses() != 0 {
+	if r.pass(); r.misses() != 0 {
 		t.Errorf("it misses %d pages", r.misses())
 	}
 }
