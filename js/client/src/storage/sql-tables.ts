@@ -107,9 +107,10 @@ export class Tables {
     return rows.at(-1)?.at;
   }
 
-  /** Writes the table of small rows anew. The pages that it had are zeroed. */
-  async rewrite(driver: SqlDriver): Promise<void> {
+  /** Writes the table of small rows anew. The pages that it had are zeroed. `amend` may change the rows on their way, in shapeshift_spare. */
+  async rewrite(driver: SqlDriver, amend?: () => Promise<void>): Promise<void> {
     await this.query("CREATE TABLE shapeshift_spare AS SELECT * FROM shapeshift_rows");
+    await amend?.();
     // If reads share this connection, none may fall between the statements.
     const isShared = driver.querySync?.(HAS_SPARE, []).length;
     for (const statement of REWRITE)

@@ -5,7 +5,8 @@ import { resolve } from "node:path";
 import { randomName } from "../base/random.js";
 import { Pages, type Bytes } from "./pages.js";
 import { recovering } from "./recovery.js";
-import { findRows, sealedSql, type SqlStorage, type SqlValue } from "./sql.js";
+import { findRows } from "./sql-lines.js";
+import { sealedSql, type SqlStorage, type SqlValue } from "./sql.js";
 import type { Row, Storage } from "./storage.js";
 
 /**
