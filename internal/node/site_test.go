@@ -101,7 +101,7 @@ func (s *site) empty(nodes ...*local.Node) {
 
 // metric returns one of a node's metrics that has no labels.
 func (s *site) metric(n *local.Node, name string) float64 {
-	_, rest, _ := strings.Cut(must.Get(admin.New(n.URL, "").Metrics(s.ctx)), "\n"+name+" ")
+	_, rest, _ := strings.Cut(must.Get(admin.New(n.URL, s.Token).Metrics(s.ctx)), "\n"+name+" ")
 	number, _, _ := strings.Cut(rest, "\n")
 	return must.Get(strconv.ParseFloat(number, 64))
 }

@@ -12,6 +12,6 @@
 
 **Test.** `TestThreeNodesOnOldDisksNoticeACursorFromALostHistory` in `internal/node`.
 
-**Cost.** One small read for each space of a returning device's first push, unless its feed has answered first. It has not been measured in a storm. A device with a scope is noticed only while its cursor is past the end of the log, since its mark has no time.
+**Cost.** One small read for each space of a returning device's first push, unless its feed has answered first. It has not been measured in a storm. A device with a scope needed [a further fix](device-with-a-part-loses-an-edit-to-old-disks.md).
 
 **Review.** An independent test, by a model, ran three nodes under 4,000 edits and queued moves through a rolling upgrade from release 0.4, kills, pauses, a split and an erasure, with devices of both releases. No node counted a cursor as lost, and every edit was there once.

@@ -82,7 +82,7 @@ func (f *follow) subscribe(grant *auth.Grant, time uint64) {
 
 // beforePullOfPart comes before each pull of a scope. The caller holds conn.mu.
 func (f *follow) beforePullOfPart() {
-	f.next.Part.Claims = f.conn.grant.Claims
+	f.next.Part.Claims, f.next.TimedSince = f.conn.grant.Claims, f.conn.gateway.Cluster.OpenSince(timedMarks)
 	f.next.Sliced = f.next.Sliced || f.conn.out.IsBrief() && f.pulled < slicedBytes
 }
 

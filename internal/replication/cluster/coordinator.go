@@ -139,6 +139,9 @@ func (n *Node) coordinate() {
 			steadyMap, steadyView = m, view
 			continue
 		}
+		if next.Protocol != m.Protocol {
+			next.Upgraded = uint64(time.Now().UnixMilli())
+		}
 		ctx, cancel := context.WithTimeout(n.ctx, controlTimeout)
 		change := next.Since(0)
 		if applied := n.coordinator.applied.Load(); applied != nil && applied.Sum == m.Sum {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 )
@@ -28,6 +29,18 @@ func (n *Node) Require(gate Gate) error {
 		return nil
 	}
 	return fmt.Errorf("%s cannot be used until every node is up, and has been upgraded to node protocol %d", gate.Name, gate.Protocol)
+}
+
+// gateSlack allows for a node that is slow to hear that a gate has opened, and for one whose clock is ahead.
+const gateSlack = time.Hour
+
+// OpenSince returns a time, in Unix milliseconds, from which a gate has been open on every node. It is 0 while the gate is shut.
+func (n *Node) OpenSince(gate Gate) uint64 {
+	m := n.layout.Load()
+	if m == nil || m.Protocol < gate.Protocol {
+		return 0
+	}
+	return m.Upgraded + uint64(gateSlack.Milliseconds())
 }
 
 // speaks fails if a map says that the cluster has moved beyond this release. An older map is no obstacle: what any release has stored

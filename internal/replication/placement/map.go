@@ -37,6 +37,8 @@ type Map struct {
 	FirstShards int `json:"first_shards"`
 	// Protocol is the newest version that every node has been seen to speak. It only rises.
 	Protocol uint64 `json:"protocol"`
+	// Upgraded is when Protocol last rose, in Unix milliseconds. It is 0 if that has not happened under release 0.5 or later.
+	Upgraded uint64 `json:"upgraded,omitempty"`
 	// Sum is a checksum of the nodes and groups.
 	Sum uint64 `json:"sum"`
 	// Nodes are in the order of their addresses.

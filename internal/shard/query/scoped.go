@@ -44,6 +44,7 @@ func (s *Server) pullPart(replica *space.Replica, p *Pull) (encoded []byte, _ er
 	err := s.Scopes.Read(replica, p.Space, func(v *space.View, x *scope.Index) func() error {
 		q := &scope.Request{
 			Claims: p.Part.Claims, Subject: p.Subject, Author: p.Author, Cursor: p.Cursor, Mark: p.Part.Mark, Resume: p.Resume, Sliced: p.Sliced,
+			IsTimed: p.Lone || p.TimedSince != 0,
 		}
 		forked, unsure := checkCursor(v, p)
 		if p.Snapshot || unsure {

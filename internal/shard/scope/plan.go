@@ -19,8 +19,10 @@ type Request struct {
 	// Cursor, Mark and Resume are where the device stands. A Mark of 0 says that it has no copy which could be right.
 	Cursor, Mark uint64
 	Resume       string
-	// Opening is 0 unless the shard has one replica. Marks then carry some of the log's time, and tokens hold only for this opening of its store.
+	// Opening is 0 unless the shard has one replica. Tokens then hold only for this opening of its store.
 	Opening uint64
+	// IsTimed asks for marks that carry some of the log's time.
+	IsTimed bool
 	// Sliced asks for a download in small steps.
 	Sliced bool
 }
@@ -143,7 +145,7 @@ func (x *Index) Plan(q *Request) *Plan {
 			p.labels, p.ranks[x.labels[name]] = append(p.labels, x.labels[name]), len(p.labels)+1
 		}
 	}
-	p.markThere = wire.MakeMark(p.digestAt(x.through), x.written, q.Opening != 0)
+	p.markThere = wire.MakeMark(p.digestAt(x.through), x.written, q.IsTimed)
 	p.begin()
 	touched := p.touchedAfter(p.from)
 	if p.paged != wire.LastKey {
@@ -190,7 +192,7 @@ func (p *planner) audienceDigest() uint64 {
 // isKnown reports whether the index has the history of the audience since a position, and that began with the records of a mark.
 func (p *planner) isKnown(position, mark uint64) bool {
 	isKept := p.x.floor <= position && position <= p.x.through && !slices.ContainsFunc(p.labels, func(l *label) bool { return position < l.floor })
-	return isKept && wire.MarkHas(mark, p.digestAt(position), p.Opening != 0)
+	return isKept && wire.MarkHas(mark, p.digestAt(position))
 }
 
 // digestAt returns that of the audience's keys at a position, and of its hidden slots.

@@ -48,6 +48,7 @@ func TestPartsAgreeWithAFilterOfTheWhole(t *testing.T) {
 				if i > 0 { // the first has most of her edits refused
 					d.hasHadAll()
 				}
+				d.timedSince = uint64(seed % 2)
 				d.isSliced, d.isLone, h.devices = h.IntN(3) == 0, seed%5 == 0, append(h.devices, d)
 				h.signIn(d)
 			}

@@ -162,6 +162,7 @@ type device struct {
 	claims           value.Raw // empty if it holds the whole space
 	isSliced, isLone bool
 	hasFollowed      bool
+	timedSince       uint64
 
 	bytes, newCopies int
 	notices          []replica.Notice
@@ -192,7 +193,7 @@ func (d *device) edit(version uint32, texts ...string) string {
 func (d *device) pull() query.Pulled {
 	pull := query.Pull{
 		Space: depot, Subject: d.subject, Author: d.Author, Cursor: d.Cursor, Resume: d.Download.Resume,
-		Snapshot: !d.hasFollowed, Sliced: d.isSliced, Lone: d.isLone, Time: d.Time, MayWrite: d.subject != "",
+		Snapshot: !d.hasFollowed, Sliced: d.isSliced, Lone: d.isLone, Time: d.Time, TimedSince: d.timedSince, MayWrite: d.subject != "",
 	}
 	if d.claims != "" {
 		pull.Part = &query.Part{Claims: d.claims, Mark: d.Time}
