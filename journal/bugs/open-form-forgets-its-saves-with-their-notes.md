@@ -10,4 +10,4 @@
 
 **Test.** The three stories of an open form in `lab/bugs/saves-that-did-not-stand.test.js`.
 
-**Cost.** The SDK grew by about 0.3 KB gzipped, and its size guard rose by 400 bytes. The Go client forgets a form's values at an erasure, as it did in release 0.4, so there an erasure still has this effect.
+**Cost.** The SDK grew by about 0.3 KB gzipped, and its size guard rose by 400 bytes. The Go client had [a fix of its own](open-go-form-brings-back-an-item-after-an-erasure.md).

@@ -18,9 +18,28 @@ const recentSaves = 256
 type remembered struct {
 	form        formID
 	from, saved uint32
-	// values are those of the note's fields, and by is its edit. An erasure takes both.
+	// values are those of the note's fields, and view is of the record that they left, if that is known. An erasure takes both
+	// unless the view shows that they have nothing to do with it.
 	values map[string]value.Raw
-	by     *Edit
+	view   *View
+	// by is the note's edit, and notes are what that had before an erasure. They are never stored, and go if the form's record is erased.
+	by    *Edit
+	notes []Note
+}
+
+// noteErasure comes before the notes are blanked.
+func (r *remembered) noteErasure(erased map[lens.Address]bool) {
+	if r.view == nil || r.view.holds(erased) {
+		r.values, r.view = nil, nil
+	}
+	if r.by != nil && r.notes == nil {
+		r.notes = r.by.Notes
+	}
+	for a := range erased {
+		if slices.ContainsFunc(r.notes, func(note Note) bool { return note.ID == a.ID }) {
+			*r = remembered{form: r.form, from: r.from, saved: r.saved}
+		}
+	}
 }
 
 // ownSaves returns the values of the saves that this very form has made from its Base, by the digest that they left.
@@ -43,16 +62,44 @@ func (s *Space) past() (past Past) {
 	for i, e := range past.Edits {
 		places[e] = i
 	}
+	unerased := map[*Edit][]Note{}
 	for _, r := range slices.Backward(s.saved) {
-		if i, isKept := places[r.by]; isKept {
+		e := r.by
+		if i, isKept := places[e]; isKept {
 			at = min(at, i)
-		} else if r.by != nil && r.by.stands() {
-			past.Edits = slices.Insert(past.Edits, at, r.by)
-		} else if r.by != nil { // it has failed, or been dismissed or retried
-			past.Edits = slices.Insert(past.Edits, at, &Edit{Notes: r.by.Notes})
+		} else if e != nil {
+			if !e.stands() { // it has failed, or been dismissed or retried
+				e = &Edit{Notes: e.Notes}
+			}
+			past.Edits = slices.Insert(past.Edits, at, e)
+		}
+		if r.notes != nil {
+			unerased[e] = r.notes
 		}
 	}
+	past.putBack(unerased)
 	return past
+}
+
+// putBack gives some edits the notes that they had before an erasure. A note counts only if all later ones of its record are known.
+// So that of an edit which does not stand stays blank, as the note of its retry would be.
+func (p Past) putBack(unerased map[*Edit][]Note) {
+	if len(unerased) == 0 {
+		return
+	}
+	isLacking := map[string]bool{}
+	for i, e := range slices.Backward(p.Edits) {
+		if notes, ok := unerased[e]; ok {
+			e = new(*e)
+			e.Notes, p.Edits[i] = notes, e
+			if !e.stands() || slices.ContainsFunc(notes, func(note Note) bool { return isLacking[note.ID] }) {
+				e.blankNotes()
+			}
+		}
+		for _, note := range e.Notes {
+			isLacking[note.ID] = isLacking[note.ID] || note.IsBlank
+		}
+	}
 }
 
 func (f *form) findEarlier(present map[string]any) error {
@@ -79,6 +126,9 @@ func (f *form) findEarlier(present map[string]any) error {
 		var exact value.Raw
 		if mine != nil {
 			exact = own[mine.Saved][field.Path]
+			if exact == "" && mine.Fields[field.Path].Given == digestOf(is) { // an erasure has taken it, but the form still has it
+				exact = field.Value
+			}
 		}
 		found, shows, isKnown := earlier{isOwn: true}, now, false
 		if !isShared(f.op.View) {

@@ -25,12 +25,9 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 		}
 		erased[a] = true
 	}
+	isChanged := map[*Edit]bool{}
 	for _, e := range edits {
-		if e.HasDigests() {
-			e.blankNotes()
-			changed = append(changed, e)
-		}
-		ops, isChanged := slices.Clone(e.Ops), false
+		ops := slices.Clone(e.Ops)
 		for i := range ops {
 			q := queued{e, i}
 			wasApplied := e.Verdict != nil && e.Verdict.Code == "" || q.op().Again != nil && len(q.op().Again.Former) > 0
@@ -38,19 +35,27 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 				slices.ContainsFunc(d.createdBelow(q), func(p lens.Parent) bool { return erased[p.Address] }) {
 				erased[q.address()] = true
 			}
-			isChanged = d.blank(&ops[i], q, erased) || isChanged
+			if d.blank(&ops[i], q, erased) {
+				isChanged[e] = true
+			}
 		}
-		if !isChanged {
+		if !isChanged[e] {
 			continue
 		}
-		if e.Ops, changed = ops, append(changed, e); e.Verdict != nil && e.Verdict.Code == lens.Invalid {
+		if e.Ops = ops; e.Verdict != nil && e.Verdict.Code == lens.Invalid {
 			verdict := *e.Verdict
 			verdict.Reason, e.Verdict = ErasedReason, &verdict
 		}
 	}
 	d.forgetViewsOf(erased)
+	for _, e := range edits {
+		if e.HasDigests() {
+			e.blankNotes()
+			isChanged[e] = true
+		}
+	}
 	d.invalidateAll()
-	return slices.Compact(changed)
+	return slices.DeleteFunc(slices.Clone(edits), func(e *Edit) bool { return !isChanged[e] })
 }
 
 // blank takes the erased values out of a copy of an op, and reports whether there were any.

@@ -246,8 +246,8 @@ func (e *Edit) writes() bool {
 	return slices.ContainsFunc(e.Ops, func(op lens.Op) bool { return op.Create || len(op.Writes) > 0 || op.Move != nil })
 }
 
-// note remembers the save of a form, which has made some of an edit's ops.
-func (f *form) note(e *Edit, made []queued) {
+// note remembers the save of a form, which has made some of an edit's ops. The view of what it has saved may be nil.
+func (f *form) note(e *Edit, made []queued, view *View) {
 	if len(f.fields) == 0 || !e.writes() {
 		return
 	}
@@ -264,5 +264,5 @@ func (f *form) note(e *Edit, made []queued) {
 	}
 	note.Saved = digestOfForm(&f.op, saved)
 	e.Notes = append(e.Notes, note)
-	f.saved = append(f.saved[max(0, len(f.saved)+1-recentSaves):], remembered{formOf(&f.op), note.From, note.Saved, values, e})
+	f.saved = append(f.saved[max(0, len(f.saved)+1-recentSaves):], remembered{formOf(&f.op), note.From, note.Saved, values, view, e, nil})
 }
