@@ -98,7 +98,7 @@ func (s *Space) QueueMove(collection, id, to string, set map[string]any, options
 	}
 	var named []lens.NamedOp
 	if len(set) > 0 {
-		named = append(named, lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Set: set})
+		named = withoutBlanks(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Set: set})
 	}
 	return s.write(func(e *pending.Edit) error {
 		return s.shown().Transfer(e, collection, id, lens.Transfer{To: to, CutOff: slices.Contains(options, CutOff)}, named...)

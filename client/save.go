@@ -1,15 +1,11 @@
 package client
 
 import (
-	"cmp"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"reflect"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Draft returns a copy of the record's fields that the app may change, at any depth.
@@ -47,7 +43,7 @@ func (s *Space) Save(collection string, shown Record, fields map[string]any) (ed
 	} else if reflect.ValueOf(fields).UnsafePointer() == reflect.ValueOf(shown.Fields).UnsafePointer() {
 		return nil, shown, errors.New("the record that was shown must stay as it was, so change the result of its Draft")
 	}
-	named := []lens.NamedOp{{Op: lens.Update.String(), Collection: collection, ID: shown.ID(), Set: fields, Base: shown.Fields, View: shown.View}}
+	named := withoutBlanks(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: shown.ID(), Set: fields, Base: shown.Fields, View: shown.View})
 	edit, err = s.write(func(e *pending.Edit) (err error) {
 		next.View = s.client.shown.NewToken()
 		next.Fields, err = s.shown().SaveForm(e, named[0])
@@ -57,29 +53,4 @@ func (s *Space) Save(collection string, shown Record, fields map[string]any) (ed
 		return nil, shown, err
 	}
 	return edit, next, nil
-}
-
-// Decode returns some records as structs, such as those that `shapeshift gen` writes.
-func Decode[T any](records ...Record) ([]T, error) {
-	all := make([]T, len(records))
-	for i, r := range records {
-		if err := convert(r.Fields, &all[i]); err != nil {
-			return nil, fmt.Errorf("record %q: %w", r.ID(), err)
-		}
-	}
-	return all, nil
-}
-
-// Encode returns the fields of such a struct, for [Space.Save] or [Space.Create].
-func Encode(record any) (fields map[string]any, err error) {
-	err = convert(record, &fields)
-	return fields, err
-}
-
-func convert(from, to any) error {
-	text, err := json.Marshal(from)
-	if err = cmp.Or(err, value.CheckNumbers(text)); err != nil {
-		return err
-	}
-	return json.Unmarshal(text, to)
 }

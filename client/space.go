@@ -89,6 +89,7 @@ func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
 // What it may have meant besides is listed in [Client.Rejected], for [Client.Retry] to write. It is an error if it has nothing else
 // to write, or if it changes a field in which it keeps only a part of the earlier save. docs/reference/sdk.md has the rule.
 func (s *Space) Edit(named ...lens.NamedOp) (*Edit, error) {
+	named = withoutBlanks(named...)
 	return s.write(func(e *pending.Edit) error {
 		_, err := s.shown().Save(e, named)
 		return err

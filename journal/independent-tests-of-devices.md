@@ -41,7 +41,7 @@ The author of the fixes also ran the law of saves on 800 new stories in each cli
 
 ## Designed or planned, and not done
 
-- Fixes are designed for [Go's `Create`](bugs/go-create-from-a-struct-skips-defaults.md), [Kotlin's `create`](bugs/kotlin-create-drops-a-value-that-equals-its-default.md), [a Go form after an erasure](bugs/open-go-form-brings-back-an-item-after-an-erasure.md) and [a full browser](bugs/full-browser-relaunches-without-acknowledged-edits.md).
+- A fix is designed for [a full browser](bugs/full-browser-relaunches-without-acknowledged-edits.md).
 - No choice shows a moved job rightly while its new space is quarantined, as [the page on lagging feeds](lagging-feeds.md) proves. What is left is to name that space in `details`.
 - [A job that moves between two downloads](bugs/job-moves-between-two-downloads.md) was not attempted. The code is the gateway's `download_end.go` and `awaitAnyArrivals`. Its script with a scope can pass by luck.
 - CI does not compare the three clients, and the Go client does not yet have a single function for commits.

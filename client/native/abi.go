@@ -166,6 +166,7 @@ type op struct {
 	// Shown is the record that the user saw, as it was given out.
 	Shown *client.Record `json:"shown"`
 	// Unchanged is what Set would be had the user changed nothing. The host's types may spell a value otherwise than Shown does.
+	// In a create it is the whole record, with the defaults that Set leaves out.
 	Unchanged map[string]any `json:"unchanged"`
 }
 

@@ -2,6 +2,7 @@ package native
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -40,11 +41,35 @@ func (c *call) edit() (written, error) {
 	named := make([]lens.NamedOp, len(c.Ops))
 	for i, o := range c.Ops {
 		named[i] = lens.NamedOp{Op: o.Op, Collection: o.Collection, ID: o.ID, Parent: o.Parent, Set: c.fieldsOf(&o), Increment: o.Increment, Recount: o.Recount}
+		if err := c.checkDefaults(&o); err != nil {
+			return written{}, err
+		}
 		if o.Shown != nil {
 			named[i].Base, named[i].View = o.Shown.Fields, o.Shown.View
 		}
 	}
 	return wrote(c.space().Edit(named...))
+}
+
+// checkDefaults refuses a typed create of a live record that has another value in a field for which the host's type has its default.
+// The host cannot tell whether the app gave that default, so either to write it or to leave it out could lose a value.
+func (c *call) checkDefaults(o *op) error {
+	table := c.version.Table(o.Collection)
+	if o.Op != lens.Create.String() || o.Unchanged == nil || table == nil {
+		return nil
+	}
+	live, _ := c.space().Get(o.Collection, o.ID)
+	for _, field := range table.Fields {
+		fallback, present := lens.ValueAt(o.Unchanged, field.Path), lens.ValueAt(live, field.Path)
+		if fallback == nil || present == nil || lens.ValueAt(o.Set, field.Path) != nil {
+			continue
+		}
+		if !reflect.DeepEqual(fallback, present) {
+			reason := fmt.Sprintf("%s %q exists, and create cannot tell whether to reset its %s to the default: use set or update", o.Collection, o.ID, field.Path)
+			return &lens.Error{Code: lens.Invalid, Reason: reason}
+		}
+	}
+	return nil
 }
 
 func (c *call) save() (written, error) {

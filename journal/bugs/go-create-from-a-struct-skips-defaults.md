@@ -2,13 +2,15 @@
 
 **Who found it.** An independent test of the native clients of release 0.4, by a model.
 
-**How it showed.** The new record has Go's zeros and nulls in the fields that the app did not set. See `lab/open/native/go-create-skips-defaults-and-formulas.mjs`. `examples/go/create_test.go` is expected to fail.
+**How it showed.** The new record has Go's zeros and nulls in the fields that the app did not set.
 
-**The cause** is in the generated types, which cannot tell a field that was left out from one that was set to its zero.
+**Cause.** The generated types could not tell a field that was left out from one that was set to its zero.
 
-**It is open.** There is no fix without changing those types or adding a call. The design has two steps:
+**Fix.** A field that is never null, and starts as anything but Go's zero, is now a pointer, which `Encode` leaves out if it is nil.
+One that can be null and has a formula is harder, since its nil must clear it in a save. `gen` tags it, and `Encode` marks its nil. The op then leaves it out of whatever is new, and writes null elsewhere.
 
-1. A field whose default is not Go's zero becomes a pointer with `omitempty`. That breaks apps at compile time.
-2. `Create`, and a save's new entries, leave out nil fields, as `sparing` in `client/native/writes.go` does.
+**Options.** To have `Create` leave out every nil would change what an explicit nil in a map means, and differ from the SDK. To give the tagged fields `omitempty` would make a save silently fail to clear them.
 
-The second step also changes what an explicit nil in a map means, so it needs a decision. Until then, pass a map.
+**Test.** [structs_test.go](../../client/structs_test.go), [defaults_test.go](../../model/schema/codegen/defaults_test.go) and [the example's](../../examples/go/create_test.go).
+
+**Cost.** An app gets the fix when it runs `gen` again, and the compiler then shows each use of a field that has become a pointer. Each edit looks through its values for marks, with no allocation.

@@ -2,13 +2,16 @@
 
 **Who found it.** An independent test of the native clients of release 0.4, by a model.
 
-**How it showed.** An app passes `create` a value that equals the field's default, and the value is not written. That matters if the field has a formula, or if a live record has the id. See `lab/open/native/kotlin-create-drops-a-value-that-equals-its-default.mjs`. It was not played in Swift.
+**How it showed.** An app passes `create` a value that equals the field's default, and the value is not written. That matters if the field has a formula, or if a live record has the id.
 
-**The cause** is that `create` takes such a value for one that the app left out. It has not been traced to a function.
+**Cause.** A data class cannot tell a default from an argument that equals it, so `create` takes both for a field that is not given.
 
-**It is open.** The design, which has not been built, has two cases:
+**Fix.** A field with both a default and a formula is nullable in the generated type, and null says that it is not given. For a live id, `create` is refused if the record differs from a default that it would leave out.
+The host sends the whole record beside its fields, and the port makes that check for both languages.
 
-- A field with both a default and a formula becomes nullable in the generated class.
-- For a live id, `create` is refused if an omitted default differs from the record.
+**Options.** To send every field would silently reset sums and other values in apps that create a record if it is missing. To list the doubtful values as a rejected edit would add one at each launch of such an app.
+A factory that notes its arguments loses them in `copy`.
 
-To send every field was judged worse, since it would reset sums and other values in apps that create a record "if missing". The script demands that reset, so it would have to change with this design. Until then, follow `create` with `set`.
+**Test.** [create_test.go](../../client/native/create_test.go), [defaults_test.go](../../model/schema/codegen/defaults_test.go), and Kotlin's story of types. Swift's one changed line was not compiled.
+
+**Cost.** An app that creates a record in case it is missing must now look first. A typed create looks its id up. If the device has not heard of the live record, the default is still left out, untold.

@@ -20,7 +20,7 @@ type JobsRecord struct {
 	Parts  []JobsRecordParts `json:"parts"`
 	Photo  *string           `json:"photo"`
 	Site   JobsRecordSite    `json:"site"`
-	Status string            `json:"status"`
+	Status *string           `json:"status,omitzero"`
 	Steps  []JobsRecordSteps `json:"steps"`
 	Title  string            `json:"title"`
 }

@@ -7,6 +7,7 @@ import (
 	"go/token"
 	"maps"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,8 +55,12 @@ func goFile(c *schema.Catalog, v *schema.Version, path string) ([]byte, error) {
 	if !token.IsIdentifier(name) {
 		return nil, fmt.Errorf("the folder of %s must have a name that a Go package can have", path)
 	}
+	collections, err := appOutline(c, v)
+	if err != nil {
+		return nil, err
+	}
 	w, constants := goWriter{taken: map[string]bool{"Bundle": true}}, "// The names of the collections.\nconst (\n"
-	for _, collection := range outline(c, v) {
+	for _, collection := range collections {
 		constant := unique(w.taken, collection.path)
 		constants += fmt.Sprintf("%s = %q\n", constant, collection.path)
 		w.structure(constant+"Record", "a record of "+collection.path, withID(collection.members))
@@ -109,16 +114,36 @@ func (w *goWriter) structure(wanted, meaning string, members []member) string {
 	}
 	text, fields := fmt.Sprintf("// %s is %s.\ntype %[1]s struct {\n", name, meaning), map[string]bool{}
 	for _, first := range names {
-		field, m, tag, typ := unique(fields, first), byName[first][0], first, ""
+		field, m, tag, typ := unique(fields, first), byName[first][0], fmt.Sprintf("json:%q", first), ""
 		if m.path != "" {
 			typ = w.structure(name+field, "the "+first+" of "+meaning, byName[first])
-		} else if typ = w.member(name+field, "an item of "+first, m); m.kind == idKind {
-			tag += ",omitempty"
+		} else {
+			typ, tag = w.member(name+field, "an item of "+first, m), goTag(first, m)
 		}
-		text += fmt.Sprintf("%s %s `json:%q`\n", field, typ, tag)
+		text += fmt.Sprintf("%s %s `%s`\n", field, typ, tag)
 	}
 	w.types[at] = text + "}\n\n"
 	return name
+}
+
+func goTag(name string, m member) string {
+	switch {
+	case m.kind == idKind:
+		return fmt.Sprintf("json:%q", name+",omitempty")
+	case m.mayBeOmitted():
+		return fmt.Sprintf("json:%q", name+",omitzero")
+	case m.isStarted: // see client.Encode
+		return fmt.Sprintf(`json:%q shapeshift:"formula"`, name)
+	}
+	return fmt.Sprintf("json:%q", name)
+}
+
+// mayBeOmitted reports whether a field that is never null starts as anything but Go's zero. Its nil then says that it is not given.
+func (m member) mayBeOmitted() bool {
+	if m.def.Nullable() {
+		return false
+	}
+	return m.isStarted || m.def.Default != nil && (m.def.Type.Kind == schema.JSON || !reflect.ValueOf(m.def.Default).IsZero())
 }
 
 func (w *goWriter) member(name, meaning string, m member) string {
@@ -131,7 +156,7 @@ func (w *goWriter) member(name, meaning string, m member) string {
 		return "[]" + w.structure(name, meaning, withID(m.members))
 	}
 	typ := w.value(name, meaning, m.def.Type)
-	if hasOwnNil := typ == "any" || strings.HasPrefix(typ, "[]") || strings.HasPrefix(typ, "map["); m.def.Nullable() && !hasOwnNil {
+	if hasOwnNil := typ == "any" || strings.HasPrefix(typ, "[]") || strings.HasPrefix(typ, "map["); (m.def.Nullable() || m.mayBeOmitted()) && !hasOwnNil {
 		return "*" + typ
 	}
 	return typ

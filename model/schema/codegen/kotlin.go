@@ -43,8 +43,11 @@ const maxLiteralRunes = 8000
 
 // kotlinFile returns a file of the package that its folders below "kotlin" or "java" name.
 func kotlinFile(c *schema.Catalog, v *schema.Version, path string) ([]byte, error) {
+	text, collections, object, err := kotlin.classes(c, v)
+	if err != nil {
+		return nil, err
+	}
 	bundle, err := json.Marshal(c.Bundle(v.Number))
-	text, collections, object := kotlin.classes(c, v)
 	for _, n := range collections {
 		text += fmt.Sprintf("val Space.%s: Records<%s> get() = records(%s, %[2]s.serializer())\n\n", n.name, n.typ, kotlinString(n.key))
 	}

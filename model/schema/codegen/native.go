@@ -70,14 +70,15 @@ type classWriter struct {
 }
 
 // classes returns the declarations of a version's types, its collections, and the name for its bundle.
-func (l language) classes(c *schema.Catalog, v *schema.Version) (declarations string, collections []named, bundle string) {
+func (l language) classes(c *schema.Catalog, v *schema.Version) (declarations string, collections []named, bundle string, _ error) {
+	members, err := appOutline(c, v)
 	bundle = fmt.Sprint("SchemaV", v.Number)
 	w := classWriter{language: l, taken: reserved(l.types, bundle)}
 	properties := reserved(l.words, "name")
-	for _, m := range outline(c, v) {
+	for _, m := range members {
 		collections = append(collections, named{claim(properties, lowerCamel(m.path)), m.path, w.declare(m.path, withID(m.members), ofCollection)})
 	}
-	return strings.Join(w.declarations, ""), collections, bundle
+	return strings.Join(w.declarations, ""), collections, bundle, err
 }
 
 func (w *classWriter) declare(wanted string, members []member, r role) typed {
@@ -141,7 +142,7 @@ func (w *classWriter) member(name string, m member) typed {
 	}
 	typ := w.value(name, m.def.Type)
 	switch {
-	case m.def.Nullable():
+	case m.def.Nullable(), m.isStarted && m.def.Default != nil: // its default would pass for no value, and so give way to the formula
 		return typed{typ: typ + "?", fallback: w.null}
 	case m.def.Default == nil:
 		return typed{typ: typ}

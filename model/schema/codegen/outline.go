@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -23,6 +24,9 @@ type member struct {
 	cascade bool
 	members []member // of a collection or a list
 	scalar  bool     // a list whose one member is the item itself
+	// isStarted says that a formula gives the field its value until it is written. Only [appOutline] sets it.
+	isStarted bool
+	slot      schema.Slot
 }
 
 const (
@@ -42,6 +46,23 @@ func outline(c *schema.Catalog, v *schema.Version) (collections []member) {
 		collections = append(collections, member{path: name, kind: collectionKind, members: membersOf(c, v, t)})
 	}
 	return sorted(collections)
+}
+
+// appOutline is [outline] for the types with which an app creates records.
+func appOutline(c *schema.Catalog, v *schema.Version) ([]member, error) {
+	t, err := lens.New(c)
+	if err != nil {
+		return nil, err
+	}
+	var mark func([]member) []member
+	mark = func(members []member) []member {
+		for i, m := range members {
+			members[i].isStarted = m.slot != 0 && t.Slot(m.slot).IsStarted()
+			mark(m.members)
+		}
+		return members
+	}
+	return mark(outline(c, v)), nil
 }
 
 func sorted(members []member) []member {
@@ -77,7 +98,7 @@ func membersOf(c *schema.Catalog, v *schema.Version, t *schema.Table) (members [
 		refs = append(slices.Clip(refs), schema.Ref{Slot: t.Link.Slot, Table: t.Link.Table, Cascade: true})
 	}
 	for _, f := range t.Fields {
-		m := member{path: f.Path, def: *c.Slot(f.Slot), merge: f.Merge}
+		m := member{path: f.Path, slot: f.Slot, def: *c.Slot(f.Slot), merge: f.Merge}
 		if m.kind = string(m.def.Type.Kind); f.Slot == t.Position {
 			m.kind = positionKind
 		}

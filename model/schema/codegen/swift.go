@@ -21,8 +21,11 @@ var swift = language{
 }
 
 func swiftFile(c *schema.Catalog, v *schema.Version) ([]byte, error) {
+	text, collections, name, err := swift.classes(c, v)
+	if err != nil {
+		return nil, err
+	}
 	bundle, err := json.Marshal(c.Bundle(v.Number))
-	text, collections, name := swift.classes(c, v)
 	text += "extension Space {\n"
 	for _, n := range collections {
 		text += fmt.Sprintf("    var %s: Records<%s> { self.records(%s) }\n", n.name, n.typ, swiftString(n.key))

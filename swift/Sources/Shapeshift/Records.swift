@@ -24,7 +24,7 @@ public struct Ops {
     /// With a parent it adds an entry to that record's list, whose path is the collection, as in `jobs.visits`.
     public mutating func create<T>(_ records: Records<T>, _ record: T, parent: String? = nil) throws {
         var fields: [String: JSON] = try JSON(record, sparse: true).decoded()
-        try add("create", records, fields.removeValue(forKey: "id")?.decoded() ?? newID(), ["set": fields, "parent": parent])
+        try add("create", records, fields.removeValue(forKey: "id")?.decoded() ?? newID(), ["set": fields, "unchanged": record, "parent": parent])
     }
 
     public mutating func update<T>(_ records: Records<T>, _ shown: Shown<T>, _ change: (inout T) throws -> Void) throws {

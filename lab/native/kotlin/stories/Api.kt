@@ -27,6 +27,12 @@ suspend fun Cluster.types() = open("types", SchemaV1).use { db ->
     }
     same(jobs.update(jobs.get("full")!!) { copy(done = null) }.next.value, full.copy(done = null))
 
+    // The types cannot tell a default from a value that equals it.
+    jobs.create(job("sized", 5))
+    same(runCatching { jobs.create(job("sized", 1)) }.exceptionOrNull()?.message?.contains("reset its size"), true)
+    jobs.create(job("sized", 6))
+    same(jobs.get("sized")!!.value.size, 6)
+
     // The types cannot tell a null in an object from a missing field, and must not rewrite another client's array for that.
     val points = Json.parseToJsonElement("""[{"x":1,"y":null},{}]""")
     db.space(CREW).records("jobs", JsonObject.serializer()).set("bare", field<JsonObject, JsonElement>("points") to points)

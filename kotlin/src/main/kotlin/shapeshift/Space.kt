@@ -46,6 +46,7 @@ class Ops internal constructor(private val space: String) {
         add("create", records, fields["id"]?.jsonPrimitive?.contentOrNull ?: newId()) {
             put("parent", parent)
             put("set", JsonObject(fields - "id"))
+            put("unchanged", json.encodeToJsonElement(records.serializer, record))
         }
     }
 

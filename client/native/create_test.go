@@ -1,0 +1,31 @@
+package native
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+func TestATypedCreateOfALiveRecordDropsNoDefaultUntold(t *testing.T) {
+	dir := t.TempDir()
+	source := filepath.Join(dir, "1.yaml")
+	must.Do(t, os.WriteFile(source, []byte("{version: 1, steps: [{create: jobs, fields: {title: string, site: {rank: {type: int, default: 3}}}}]}"), 0o600))
+	bundle := must.Get(json.Marshal(must.Get(migration.Catalog(source)).Bundle(1)))
+	given := config{Level: level, Path: filepath.Join(dir, "device"), Bundle: string(bundle), URLs: []string{"http://127.0.0.1:0"}, Offline: true}
+	h := newHost(t)
+	h.ask(`{"id":1,"do":"open","config":`+string(must.Get(json.Marshal(given)))+"}", "null")
+	create := func(call, fields, want string) {
+		t.Helper()
+		h.ask(`{"id":`+call+`,"do":"edit","space":"north:crew","ops":[{"op":"create","collection":"jobs","id":"j",`+fields+`}]}`, want)
+	}
+	const withDefault = `"set":{},"unchanged":{"title":null,"site":{"rank":3}}`
+	create("2", withDefault, "{")
+	create("3", withDefault, "{")
+	create("4", `"set":{"site":{"rank":1}},"unchanged":{"title":null,"site":{"rank":1}}`, "{")
+	create("5", withDefault, "invalid")
+	create("6", `"set":{"title":"Untyped"}`, "{")
+}
