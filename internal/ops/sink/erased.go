@@ -17,7 +17,8 @@ import (
 // A row that a trigger keeps as it was may have an erased value, if its space has had an erasure since the tables were last whole, and
 // the row has a value that its record no longer has. Such a row is deleted, and comes back once the trigger takes it. But nothing could
 // bring back a value in a column that the database's owner has added, so a row with one is instead deleted and inserted in one statement,
-// which keeps that value. That is done only for a change that an erasure can have made. If a trigger refuses it, the row is reported.
+// which keeps that value. That is done only for a change that an erasure can have made. If a trigger refuses the new values, the row
+// is updated or inserted with null in place of those that may be erased. If it refuses that too, the row is only reported.
 
 // erasureSlack is how long before as_of an erasure still counts. Its time is taken before it is committed, and by another node's clock.
 const erasureSlack = 10 * time.Minute
@@ -72,7 +73,7 @@ func (db *database) replaceErased(ctx context.Context, conn *pgx.Conn, refused *
 		if (*refused)[at.space][at.rowName] == nil {
 			continue
 		}
-		t, batch := db.tables[at.collection], new(pgx.Batch)
+		t := db.tables[at.collection]
 		owners, _, err := t.ownersColumns(ctx, conn, at.space, at.id)
 		if err != nil {
 			return err
@@ -81,10 +82,20 @@ func (db *database) replaceErased(ctx context.Context, conn *pgx.Conn, refused *
 		if err != nil {
 			return err
 		}
-		for i, p := range t.parts {
-			batch.Queue(p.replace(owners[i]), p.arguments(at.space, id, wanted)...)
+		for _, statement := range []func(i int) string{
+			func(i int) string { return t.parts[i].replace(owners[i], false) },
+			func(i int) string { return t.parts[i].empty },
+			func(i int) string { return t.parts[i].replace(owners[i], true) },
+		} {
+			batch := new(pgx.Batch)
+			for i, p := range t.parts {
+				batch.Queue(statement(i), p.arguments(at.space, id, wanted)...)
+			}
+			err = pgx.BeginTxFunc(ctx, conn, db.fenced(), func(tx pgx.Tx) error { return tx.SendBatch(ctx, batch).Close() })
+			if err == nil || !isAboutValues(err) {
+				break
+			}
 		}
-		err = pgx.BeginTxFunc(ctx, conn, db.fenced(), func(tx pgx.Tx) error { return tx.SendBatch(ctx, batch).Close() })
 		if err != nil && !isAboutValues(err) {
 			return err
 		}

@@ -221,10 +221,34 @@ func TestAnErasedItemLeavesAFrozenRowThatKeepsTheOwnersColumns(t *testing.T) {
 	o.copyOrders()
 }
 
-func TestARowThatCannotBeInsertedAgainKeepsTheOwnersColumnAndIsNamed(t *testing.T) {
+func TestARowThatCannotBeWrittenAtAllKeepsTheOwnersColumnAndIsNamed(t *testing.T) {
 	o := withRefusedErasure(t, "'no contact'")
-	o.execute("ALTER TABLE v2.orders ADD invoice text DEFAULT 'INV-1'")
+	o.execute("ALTER TABLE v2.orders ADD invoice text DEFAULT 'INV-1'; CREATE TRIGGER updates BEFORE UPDATE ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse()")
 	if said := o.fallsShort(); o.selects("SELECT invoice FROM v2.orders WHERE id = 'o'") != "INV-1" || !strings.Contains(said, "values that have been erased") {
 		t.Errorf("the row has gone, or the sink does not warn of it: %s", said)
+	}
+}
+
+func TestAnErasedItemGivesWayToNullIfATriggerRefusesTheRowsNewValues(t *testing.T) {
+	const triggers = "DROP TRIGGER writes ON v2.orders; CREATE TRIGGER writes BEFORE INSERT OR UPDATE ON v2.orders FOR EACH ROW WHEN (new.contacts = '[]') EXECUTE FUNCTION refuse();"
+	for name, setUp := range map[string]string{
+		"any insert":                  "",
+		"an empty list":               triggers,
+		"an empty list or any update": triggers + "CREATE TRIGGER updates BEFORE UPDATE ON v2.orders FOR EACH ROW EXECUTE FUNCTION refuse();",
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := withRefusedErasure(t, "'no contact'")
+			o.execute(setUp + "ALTER TABLE v2.orders ADD invoice text DEFAULT 'INV-1'; ALTER TABLE v2.orders ALTER invoice DROP DEFAULT")
+			const row = "SELECT invoice || coalesce(contacts::text, ' null') FROM v2.orders WHERE id = 'o'"
+			for range 2 {
+				if said := o.fallsShort(); o.selects(row) != "INV-1 null" || !strings.Contains(said, `orders "o"`) {
+					t.Fatalf("the row has %q, and the sink said %q", o.selects(row), said)
+				}
+			}
+			o.execute("DROP FUNCTION refuse CASCADE")
+			if o.copyOrders(); o.selects(row) != "INV-1[]" {
+				t.Errorf("the row has %q", o.selects(row))
+			}
+		})
 	}
 }

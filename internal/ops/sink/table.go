@@ -64,7 +64,10 @@ type part struct {
 	// hasErasable is hasOther for the changes that an erasure can make.
 	hasErasable string
 	// replace returns a statement that takes those too. It deletes a row and inserts it anew, with some of the owner's columns as they were.
-	replace func(owners []string) string
+	// With isEmptied, the row keeps its own values too, but for those that an erasure may have changed, which become null.
+	replace func(owners []string, isEmptied bool) string
+	// empty takes them too, and makes that second change by an update, for a trigger that refuses only inserts.
+	empty string
 	// added takes a space, an id, the part's name and its quoted columns. It lists the other columns, and whether that row fills any.
 	added string
 }
@@ -150,7 +153,7 @@ func (t *table) layOut(name string, partName func(number int) string) {
 
 func (t *table) newPart(name string, from, to int) part {
 	p, names := part{name: name, from: from, to: to}, t.names[from:to]
-	var definitions, arrays, aliases, values, sets, olds, news, others, erasable string
+	var definitions, arrays, aliases, values, sets, olds, news, others, erasable, emptied, empties string
 	for i, sqlType := range t.types[from:to] {
 		definitions += fmt.Sprintf(", %s %s", names[i], sqlType)
 		arrays, aliases = arrays+fmt.Sprintf(", unnest($%d::text[])", i+3), aliases+fmt.Sprintf(", c%d", i)
@@ -158,10 +161,14 @@ func (t *table) newPart(name string, from, to int) part {
 		if sqlType == "bytea" {
 			value = fmt.Sprintf("decode(u.c%d, 'base64')", i)
 		}
-		other := fmt.Sprintf(" OR t.%s IS NOT NULL AND t.%[1]s IS DISTINCT FROM %s", names[i], value)
-		if values, others, erasable = values+", "+value, others+other, erasable+other; t.isAsWritten[from+i] {
-			erasable += fmt.Sprintf(" AND u.c%d IS NULL", i)
+		isOther := fmt.Sprintf("t.%s IS NOT NULL AND t.%[1]s IS DISTINCT FROM %s", names[i], value)
+		isErasable := isOther
+		if t.isAsWritten[from+i] {
+			isErasable += fmt.Sprintf(" AND u.c%d IS NULL", i)
 		}
+		values, others, erasable = values+", "+value, others+" OR "+isOther, erasable+" OR "+isErasable
+		unlessErasable := fmt.Sprintf("CASE WHEN %s THEN NULL ELSE t.%s END", isErasable, names[i])
+		emptied, empties = emptied+", "+unlessErasable, empties+", "+names[i]+" = "+unlessErasable
 		sets, olds, news = sets+fmt.Sprintf(", %s = excluded.%[1]s", names[i]), olds+", t."+names[i], news+", excluded."+names[i]
 	}
 	key := "space, id"
@@ -181,14 +188,18 @@ func (t *table) newPart(name string, from, to int) part {
 		name, strings.Join(append([]string{"space", "id"}, names...), ", "), values, given, key, conflict)
 	exists := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s t JOIN %s USING (space, id) WHERE false", name, given)
 	p.hasOther, p.hasErasable = exists+others+")", exists+erasable+")"
-	p.replace = func(owners []string) string {
-		kept := ""
+	p.empty = fmt.Sprintf("UPDATE %s t SET id = t.id%s FROM %s WHERE t.space = u.space AND t.id = u.id", name, empties, given)
+	p.replace = func(owners []string, isEmptied bool) string {
+		kept := values
+		if isEmptied {
+			kept = emptied
+		}
 		for _, column := range owners {
-			kept += ", gone." + column
+			kept += ", t." + column
 		}
 		return fmt.Sprintf(`WITH gone AS (DELETE FROM %s t USING %s WHERE t.space = u.space AND t.id = u.id RETURNING t.*)
-			INSERT INTO %[1]s (%[3]s) OVERRIDING SYSTEM VALUE SELECT space, id%s%s FROM gone JOIN %[2]s USING (space, id)`,
-			name, given, strings.Join(slices.Concat([]string{"space", "id"}, names, owners), ", "), values, kept)
+			INSERT INTO %[1]s (%[3]s) OVERRIDING SYSTEM VALUE SELECT space, id%s FROM gone t JOIN %[2]s USING (space, id)`,
+			name, given, strings.Join(slices.Concat([]string{"space", "id"}, names, owners), ", "), kept)
 	}
 	id := "id"
 	if t.isRecoded {
