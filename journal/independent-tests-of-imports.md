@@ -51,7 +51,6 @@ The author of the fixes also asked for readings of three things, of which none i
 ## Designed, and not done
 
 - `addRows` could read the bases of holders that have left the space.
-- The sink could insert a refused row with its erasable columns null.
 - A new random law of imports, with 3,000 stories, was planned and not written. About 2,250 stories of the earlier tests' generators ran instead.
 - Nothing checks that every row of the guide's table has a test.
 - The reconstruction of bases from logged ops was to be deleted, and was kept. [The design](what-a-row-said.md) says why.

@@ -25,7 +25,7 @@ A cell that needed no write left no trace, a field that no row had filled showed
 - To say a cell that a formula gives, in a record that nobody else had written, made the record count as shared. Three recipes of the cookbook then kept a formula's new value in place of the row's. To write the cell instead broke the tested rule that it is left to its formula. It is now said only once the record shows another value.
 - To say every changed row of an array's item put the base's indexes out of step with the record's, since the import places items by their neighbours. It is now said only if somebody else has changed the item.
 
-**What is left.** A row of an array's item is bad on every night if somebody has given the item to another record, and the row's own holder has then left the space. A field of an array's item, or of a union's row, is never reported as unsaid.
+**What is left.** A row of an array's item is bad on every night if somebody has given the item to another record, and the row's own holder has then left the space. A field of an array's item is never reported as unsaid.
 
 **Speed.** These are seconds for 50,000 rows on one node, in two alternating runs on a busy machine, so they show only that nothing large has changed.
 

@@ -2,8 +2,12 @@
 
 **Who found it.** Random stories of upserts showed it while imports were being fixed (seeds 65 and 1126, of which 65 fails on release 0.4 too). An independent test, by a model, wrote its script.
 
-**How it showed.** An import set a status that only version 2 has, and Ana set another. A changed row at version 1 then replaced hers with no conflict. The script is `lab/open/office/row-at-an-older-version-replaces-a-status-with-no-conflict.mjs`.
+**How it showed.** An import set a status that only version 2 has, and Ana set another. A changed row at version 1 then replaced hers with no conflict.
 
-**The cause.** The row's version shows her value as equal to the base. The independent test confirmed that for both seeds, and the script passes if version 1 can tell her status apart. That the fault is in `baseShows` (`model/resolve/field/claims.go`) is only a guess.
+**Cause.** The importer sent the base as its own version shows it. That was the very value which Ana had written, so the leader took the import to have seen hers.
 
-**It is open.** No fix was tried or designed. One of 120 further random stories failed in a way that looks the same.
+**Fix.** The answer about bases now names each field whose base and record look alike in the row's version, but differ in another. The importer writes a change to such a field with no base, which is a conflict with whoever else has written it. The resolver is unchanged.
+
+**Test.** `TestARowAtAnOlderVersionConflictsWithAValueThatItCannotTellFromItsBase` in `internal/ops/cli`.
+
+**Cost.** For a record that others have written to, each field with several forms is folded twice more. A field that merges, or of which the version shows several parts, is not compared.

@@ -2,12 +2,14 @@
 
 **Who found it.** The model that fixed imports listed these cases as left over. An independent test, by another model, wrote their scripts.
 
-**How it showed.** An item with no id in the file is erased, and the same file makes it again, in three cases.
+**How it showed.** An item with no id in the file was erased, and the same file made it again: if release 0.4 had imported it, if it was in a list of plain values, or if its record had since moved.
 
-- An earlier release imported it: `lab/open/office/same-file-brings-back-an-erased-item-that-04-imported.mjs`, which needs `SHAPESHIFT_04`.
-- It is an entry of a list of plain values: `lab/open/office/same-file-brings-back-an-erased-entry-of-a-plain-list.mjs`.
-- Its record has since moved to another space: `lab/open/office/same-file-brings-back-an-erased-item-of-a-moved-job.mjs`.
+**Cause.** The only trace was a mark of the list in the item's id. Release 0.4 made no such ids, nor does a plain list. And an erased item stays behind in a move, whereas the import asked only the record's present space.
 
-**The cause.** None was recorded. The scripts pass if, in turn, the present release makes the first import, the entry is taken out of the file, or the record does not move.
+**Fix.** An erasure now notes the list of any item that an import has written, unless its parent goes too. A row that adds a plain value, or an item with no id, asks the record's space and its former ones, and is bad if any has that note.
+The note has the list's mark and the erased id, and no value. It is a row that release 0.4 stores and backs up unread, so it needs no gate.
 
-**It is open.** Otherwise a row that adds an item with no id to a list from which such an item was erased is now bad. That fix does not reach these cases, and no further one is designed.
+**Test.** Three tests of erased items in [import_unseen_test.go](../../internal/ops/cli/import_unseen_test.go).
+
+**Cost.** A row that adds such items to an existing record reads a page of its history, and asks once for each list and space. If an item had an id in the file, its erasure now also makes later items with none bad, until `--twins new`.
+An erasure that release 0.4 made has left no note, and a former space that the token may not read is passed over.

@@ -4,10 +4,13 @@
 
 **How it showed.** Somebody sets a field that imports have left empty. A row then gives it its default value. That is neither written nor a conflict, in three cases.
 
-- In a union: `lab/open/office/cell-that-equals-the-default-is-not-written-in-a-union.mjs`.
+- In a union, which is now mended.
 - In an array's item: `lab/open/office/cell-that-equals-the-default-is-not-written-in-an-arrays-item.mjs`.
 - In a record that release 0.4 imported: `lab/open/office/changed-cell-that-equals-the-default-is-dropped-after-an-upgrade.mjs`, which needs `SHAPESHIFT_04`.
 
-**The cause.** This is read from [the design](../what-a-row-said.md). `Imported` names the fields of a base that no row has filled, but never those of an array's item or a union's row. Release 0.4 left no trace of a cell that equalled its default, so in its records such a cell counts as unchanged. That keeps the first import after an upgrade from overwriting anybody's work.
+**The cause.** This is read from [the design](../what-a-row-said.md). `Imported` names the fields of a base that no row has filled, but did not name those of an array's item or a union's row. Release 0.4 left no trace of a cell that equalled its default, so in its records such a cell counts as unchanged. That keeps the first import after an upgrade from overwriting anybody's work.
 
-**It is open.** The fix for other records does not reach these cases, and no further one is designed.
+**Fix, for unions.** Their rows now have their unsaid fields named, and take `said` ops, as other records do. The test is `TestACellThatEqualsTheDefaultIsAChangeInAUnionOnlyIfItIsNew` in `internal/ops/cli`.
+
+**The other two are open.** An item stores its defaults like any other value, so its base would need a list of the fields that no row has filled.
+For a record of release 0.4 no fix is possible. A cell that was empty and one that had the default left the same bytes, so to write the one would overwrite somebody's work with the other, from an unchanged file.

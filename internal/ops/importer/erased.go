@@ -1,30 +1,26 @@
 package importer
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
-// An erasure leaves nothing of an item but its id, so a row could bring back one that it gives no id. The id that an import makes for
-// such an item therefore begins with a mark of its list and its parent. The rest is random, and so tells nothing of the erased values.
-
-func (s *shape) markUnder(parent string) string {
-	return fmt.Sprintf("%0*x", model.MarkDigits, xxh3.HashString(fmt.Sprint(s.table.Slot, " ", parent)))
-}
+// An erasure leaves nothing of an item but its id, so a row could bring back one that it gives no id. The space in which an imported
+// item is erased therefore notes the mark of its list. The id that an import makes begins with that mark too, which serves while a node
+// of release 0.4 leads. The rest is random, and so tells nothing of the erased values.
 
 // newItemID returns an id for a new item of a list.
 func (s *shape) newItemID(parent string) string {
 	random := make([]byte, model.MarkDigits/2)
 	rand.Read(random)
-	return fmt.Sprintf("%s%x", s.markUnder(parent), random)
+	return fmt.Sprintf("%s%x", model.ListMark(s.table.Slot, parent), random)
 }
 
 // withItemIDs returns a copy of a row in which every item has an id.
@@ -50,19 +46,55 @@ func (p *plan) checkErased(list *shape, parent string) {
 	if p.Twins == NewRecord || !p.Upsert {
 		return
 	}
-	ids, err := p.Client.Marked(p.ctx, p.it.space, list.name, p.Version, []string{list.markUnder(parent)})
-	for i := 0; i < len(ids) && err == nil; i++ {
-		if _, err = p.Client.DeletedRecord(p.ctx, p.it.space, list.name, ids[i], p.Version); isErased(err) {
+	for i, space := range p.spacesOfRecord() {
+		hasErased, err := p.hasErasedFrom(space, list, parent)
+		if hasErased {
 			p.refusal = fmt.Errorf("it adds an item with no id to %s, from which one has been erased: "+
 				"take that out of the source, and if this is another, give it an id or give --twins %s", list.name, NewRecord)
-		}
-		if admin.Is(err, model.NoRecord) {
-			err = nil
+		} else if isFormer := i > 0; !isFormer || !admin.Is(err, model.Forbidden) {
+			p.failure = cmp.Or(p.failure, err)
 		}
 	}
-	if p.failure == nil {
-		p.failure = err
+}
+
+// checkErasedValue is [plan.checkErased] for a list of plain values.
+func (p *plan) checkErasedValue(path string, row, stored *node) {
+	f := row.fields[path]
+	if f.list == nil || row.values[path] == nil {
+		return
 	}
+	isAdding := !f.has(stored.values[path], row.values[path])
+	if !showsFirst(f.list) {
+		values := map[member]any{}
+		isAdding = len(except(f.members(row.values[path], values), f.members(stored.values[path], values))) > 0
+	}
+	if isAdding {
+		p.checkErased(p.shape.named(f.list.Name), stored.id)
+	}
+}
+
+// spacesOfRecord returns the space of the row's record, and then those that it has been in. An erased item stays behind in a move.
+func (p *plan) spacesOfRecord() []string {
+	if p.spaces == nil {
+		page, err := p.Client.History(p.ctx, p.it.space, p.shape.name, p.it.record.id, p.Version, 0)
+		if !admin.Is(err, model.NoRecord) && !admin.Is(err, model.NoCollection) {
+			p.failure = cmp.Or(p.failure, err)
+		}
+		p.spaces = append([]string{p.it.space}, page.FormerSpaces...)
+	}
+	return p.spaces
+}
+
+func (p *plan) hasErasedFrom(space string, list *shape, parent string) (bool, error) {
+	ids, err := p.Client.Marked(p.ctx, space, list.name, p.Version, []string{model.ListMark(list.table.Slot, parent)})
+	for _, id := range ids {
+		if _, err := p.Client.DeletedRecord(p.ctx, space, list.name, id, p.Version); isErased(err) {
+			return true, nil
+		} else if problem, _ := errors.AsType[*model.Problem](err); err != nil && !admin.Is(err, model.NoRecord) && (problem == nil || problem.MovedTo == "") {
+			return false, err
+		}
+	}
+	return false, err
 }
 
 // isErased reports whether a read has failed because its record has been erased.

@@ -116,11 +116,12 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 	case slices.Contains(given.implied, path):
 		merged.values[path] = v
 	default:
-		isOthers := !same(f.Type, was, have)
+		isCovered := !isStored && slices.Contains(m.it.unsaid[given.key()].Covered, path)
+		isOthers := isCovered || !same(f.Type, was, have)
 		merged.values[path], m.it.isContested = v, m.it.isContested || isOthers && !isStored
 		// A figure in a source is a count, and no difference to add to what others have counted.
 		isRecount := isOthers && f.slot != nil && m.t.MergeRule(f.slot, m.Version) == schema.MergeSum
-		if !isRecount && (!isNew || isStored || f.list != nil) {
+		if !isRecount && !isCovered && (!isNew || isStored || f.list != nil) {
 			merged.bases[path] = was
 		}
 		if isStored && f.list == nil {

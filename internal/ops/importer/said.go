@@ -25,7 +25,7 @@ func (it *item) lacks(of *node, path string) bool {
 // canSay reports whether such an op can carry a field by itself. Lists and arrays reach the base by ops of their own.
 func (n *node) canSay(path string) bool {
 	f := n.fields[path]
-	return n.table != nil && f.slot != nil && !f.slot.HasItems() && !items.IsCut(f.Type) && !slices.Contains(n.implied, path)
+	return (n.table != nil || n.isUnion) && f.slot != nil && !f.slot.HasItems() && !items.IsCut(f.Type) && !slices.Contains(n.implied, path)
 }
 
 func (p *plan) say(of *node, cells map[string]any) {

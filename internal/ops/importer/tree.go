@@ -23,9 +23,11 @@ type shape struct {
 	table *schema.Table
 	// source is set if it is made from the items of arrays.
 	source *schema.Source
-	fields map[string]*field // by path
-	lists  map[string]*shape // those of objects, by path
-	inner  []*shape          // all its lists
+	// isUnion says that each record is stored in one of several tables.
+	isUnion bool
+	fields  map[string]*field // by path
+	lists   map[string]*shape // those of objects, by path
+	inner   []*shape          // all its lists
 	// implied has the paths of the fields that follow from where a record is, and so are never empty.
 	implied []string
 	// computed has the paths of the fields that start from formulas.
@@ -65,7 +67,7 @@ func shapeOf(t *lens.Translator, version *schema.Version, collection string) *sh
 }
 
 func (s *shape) add(t *lens.Translator, version *schema.Version, table *schema.Table) *shape {
-	if table.Source == nil {
+	if s.isUnion = table.Source != nil && table.Source.Kind == schema.Union; table.Source == nil {
 		s.table = table
 	} else if table.Source.Kind == schema.Items {
 		s.source, s.implied = table.Source, []string{table.Source.Position}

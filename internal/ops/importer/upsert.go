@@ -29,6 +29,8 @@ type plan struct {
 	hasNews bool
 	// dropped are the items that leave the record's lists.
 	dropped []*node
+	// spaces is nil until [plan.spacesOfRecord] is called.
+	spaces []string
 	// refusal makes the row bad, and failure ends the import.
 	refusal, failure error
 }
@@ -93,6 +95,7 @@ func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 	if !hasBase {
 		base = have
 	}
+	p.checkErasedValue(path, row, stored)
 	rebased, isRebased := row.rebased[path]
 	given, isRestated := row.arrays[path]
 	if isRestated { // this follows the op that changes the array, and changes nothing

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -162,6 +163,10 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 	}
 	var erased []erase.Erasure
 	named, isUnborn := files.Mentions{}, why.origin.IsInferred
+	isGoing := map[lens.Key]bool{}
+	for _, a := range family {
+		isGoing[a.Key] = true
+	}
 	for _, a := range family {
 		s, record := seatOf(tx.View, a), recordOf(tx.View, a)
 		if s.Erased {
@@ -170,6 +175,7 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 			s.Bound = s.Bound || move.MayHave(tx.View, a)
 			erase.Tell(tx, a)
 			why.origin.Put(tx, a)
+			noteImportedItem(tx, a.Key, record, isGoing)
 		}
 		seat.Put(tx, a.Key, s)
 		held := heldItems(a.Key, record)
@@ -193,4 +199,26 @@ func mark(tx *lead.Tx, why cause, family []lens.Address, items []string) bool {
 	erase.Announce(tx, why.subject, erased)
 	erase.SearchFor(tx, why.isNew, isUnborn)
 	return true
+}
+
+// noteImportedItem does [erase.NoteImportedItem] for a record that an import has given to a parent, unless that is going too.
+func noteImportedItem(tx *lead.Tx, key lens.Key, record *resolve.Record, isGoing map[lens.Key]bool) {
+	t := tx.Translator()
+	for number := t.Catalog().Latest(); number >= key.Table.Version() && record.Exists(); number-- {
+		version := t.Catalog().Version(number)
+		if version == nil {
+			continue
+		}
+		list := version.TableBySlot(key.Table)
+		if list == nil || list.List == nil {
+			continue
+		} else if isGoing[lens.Key{Table: list.Link.Table, ID: record.Public().Text(list.Link.Slot)}] {
+			return
+		}
+		if base := resolve.Imported(t, key.Table, record); base.Record != nil {
+			parent := cmp.Or(base.Text(list.Link.Slot), record.Public().Text(list.Link.Slot))
+			erase.NoteImportedItem(tx, model.ListMark(key.Table, parent), key.ID)
+		}
+		return
+	}
 }

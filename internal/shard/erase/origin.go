@@ -39,3 +39,17 @@ func OriginOf(v *space.View, a lens.Address) (o Origin) {
 	v.Decode(originRows, rowOf(a), o.Read)
 	return o
 }
+
+// An erasure leaves nothing of an item but its id, by which an import cannot know one to which its file gives none. So the space notes
+// from which list the item went. The row is among the origins, under an address that no record has, and release 0.4 keeps it unread.
+
+func listRow(mark string) string { return rowOf(lens.Address{Key: lens.Key{ID: mark}}) }
+
+// NoteImportedItem notes that an item which an import had written has been erased from the list with a mark.
+func NoteImportedItem(tx *lead.Tx, mark, id string) { tx.Put(originRows, listRow(mark), id) }
+
+// ImportedItem returns the id of the last such item of a list, or "".
+func ImportedItem(v *space.View, mark string) (id string) {
+	v.Decode(originRows, listRow(mark), func(r *wire.Reader) { id = r.Rest() })
+	return id
+}

@@ -79,7 +79,10 @@ func (l *lowering) say(n *lens.NamedOp, changes []lens.Op) ([]lens.Op, error) {
 	if c := l.t.Composite(l.version.Number, n.Collection); c != nil && c.Kind == schema.Items {
 		return l.sayItem(c.Sources[0], n, changes), nil
 	}
-	table := l.version.Table(n.Collection)
+	table, id := l.version.Table(n.Collection), n.ID
+	if row, isRow := l.t.Row(l.version.Number, n.Collection, n.ID, l.Records); isRow && row.Table.Source.Kind == schema.Union {
+		table, id = row.Table, row.Record
+	}
 	if table == nil || n.Op != lens.Said || !l.Stamp.IsImport() {
 		return nil, lens.Invalidf("only an import may send ops of the kind %s, behind all others, and on stored records", lens.Said)
 	}
@@ -92,7 +95,7 @@ func (l *lowering) say(n *lens.NamedOp, changes []lens.Op) ([]lens.Op, error) {
 		}
 		writes = append(writes, unchanging(table.Fields[i].Slot, raw))
 	}
-	return []lens.Op{l.opOn(lens.Key{Table: table.Slot, ID: n.ID}, writes...)}, nil
+	return []lens.Op{l.opOn(lens.Key{Table: table.Slot, ID: id}, writes...)}, nil
 }
 
 // sayItem is say for an item of an array. The base has the item where its row does, with just that row's values, wherever the item

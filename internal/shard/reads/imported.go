@@ -2,6 +2,7 @@ package reads
 
 import (
 	"iter"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -19,6 +20,7 @@ var Imported = define("imported", func(s *scene) (model.Imported, *model.Problem
 	answer, space := model.Imported{Records: map[string]model.ImportedRecord{}}, &importedSpace{scene: s}
 	if s.table == nil {
 		space.addRows(answer.Records)
+		answer.Unsaid = space.unsaid
 		return answer, nil
 	} else if len(s.IDs) == 0 && s.Importer == nil {
 		answer.Gone = s.countGone()
@@ -43,7 +45,7 @@ func (i *importedSpace) add(records map[string]model.ImportedRecord, id string) 
 	i.hasMetOthers = i.departed != nil
 	imported := i.Record(key.Table, id)
 	record := model.ImportedRecord{Values: s.t.Contents(s.Version, s.table.Identity(), id, imported, i)}
-	if i.noteUnsaid(s.table, id, record.Values); !i.hasMetOthers {
+	if i.noteUnsaid(s.table, id, id, record.Values); !i.hasMetOthers {
 		return
 	}
 	s.use(weigh(record.Values))
@@ -90,13 +92,20 @@ func (i *importedSpace) addReparented(records map[string]model.ImportedRecord) {
 }
 
 // noteUnsaid notes what the subject's rows have not said of a record whose base has some values, and of its items.
-func (i *importedSpace) noteUnsaid(table *schema.Table, id string, values map[string]any) {
-	s, base := i.scene, i.bases[lens.Key{Table: table.Slot, ID: id}]
+// stored is the id under which it is stored, which in a union may be another.
+func (i *importedSpace) noteUnsaid(table *schema.Table, id, stored string, values map[string]any) {
+	s, base := i.scene, i.bases[lens.Key{Table: table.Slot, ID: stored}]
 	if s.Importer == nil || base.Record == nil {
 		return
 	}
 	isEarlier := func(c lens.Cell) bool { return !strings.HasPrefix(c.Author, lens.SayingPrefix) }
 	unsaid := model.Unsaid{Collection: table.Name, ID: id, Borrowed: base.IsBorrowed, Sure: !slices.ContainsFunc(base.Cells, isEarlier)}
+	if table.Source != nil {
+		unsaid.Collection = table.Collection()
+	}
+	if !base.IsAll {
+		unsaid.Covered = s.covered(table, base.Record, s.Record(table.Slot, stored))
+	}
 	for _, f := range table.Fields {
 		slot := s.t.Slot(f.Slot)
 		says := func(c lens.Cell) bool { return !c.Fill && s.t.Slot(c.Slot) != nil && s.t.Slot(c.Slot).Sets(slot) }
@@ -104,8 +113,8 @@ func (i *importedSpace) noteUnsaid(table *schema.Table, id string, values map[st
 			unsaid.Paths = append(unsaid.Paths, f.Path)
 		}
 	}
-	if unsaid.Borrowed || unsaid.Paths != nil {
-		s.use(weigh(id) + weigh(strings.Join(unsaid.Paths, "")))
+	if unsaid.Borrowed || unsaid.Paths != nil || unsaid.Covered != nil {
+		s.use(weigh(id) + weigh(strings.Join(slices.Concat(unsaid.Paths, unsaid.Covered), "")))
 		i.unsaid = append(i.unsaid, unsaid)
 	}
 	for _, list := range s.t.Catalog().Version(s.Version).ListsOf(table) {
@@ -117,9 +126,29 @@ func (i *importedSpace) noteUnsaid(table *schema.Table, id string, values map[st
 		for n := 0; n < len(items) && !list.List.Scalar; n++ {
 			item, _ := items[n].(map[string]any)
 			itemID, _ := item["id"].(string)
-			i.noteUnsaid(list, itemID, item)
+			i.noteUnsaid(list, itemID, itemID, item)
 		}
 	}
+}
+
+// covered returns the paths of the fields that a table shows alike in a base and in its record, although they differ in another version.
+// It leaves out those that merge, and those of which the table shows several parts, since the difference may lie in another part.
+func (s *scene) covered(table *schema.Table, base, present *lens.Record) (paths []string) {
+	for _, f := range table.Fields {
+		slot := s.t.Slot(f.Slot)
+		isOtherPart := func(other schema.Field) bool {
+			return other.Slot != f.Slot && slices.Contains(slot.Field(), s.t.Slot(other.Slot))
+		}
+		if present == nil || len(slot.Field()) == 1 || slot.HasItems() || s.t.MergeRule(slot, s.Version) != "" || slices.ContainsFunc(table.Fields, isOtherPart) {
+			continue
+		}
+		was, is := s.t.FoldField(slot, base.Cells), s.t.FoldField(slot, present.Cells)
+		differs := func(form *lens.Slot) bool { return !reflect.DeepEqual(was[form.Index].Value, is[form.Index].Value) }
+		if !differs(slot) && slices.ContainsFunc(slot.Field(), differs) {
+			paths = append(paths, f.Path)
+		}
+	}
+	return paths
 }
 
 // countGone counts the records with made ids that have moved away or been erased.
@@ -151,6 +180,13 @@ type importedSpace struct {
 func (i *importedSpace) addRows(records map[string]model.ImportedRecord) {
 	s := i.scene
 	rows, _ := s.t.RowsAmong(s.Version, s.Collection, s.IDs, i)
+	for _, row := range rows {
+		if row.Table.Source.Kind == schema.Union {
+			i.bases = map[lens.Key]resolve.Base{}
+			i.Record(row.Table.Slot, row.Record)
+			i.noteUnsaid(row.Table, row.ID, row.Record, row.Document)
+		}
+	}
 	if !i.hasMetOthers {
 		return
 	}

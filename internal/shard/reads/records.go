@@ -10,6 +10,7 @@ import (
 	"golang.org/x/text/cases"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -148,6 +149,9 @@ var Known = define("known", func(s *scene) (model.IDs, *model.Problem) {
 		}
 	}
 	for _, mark := range slices.Compact(slices.Sorted(slices.Values(s.Marks))) {
+		if id := erase.ImportedItem(s.View, mark); id != "" {
+			known.IDs = append(known.IDs, id)
+		}
 		for _, table := range tables {
 			for key := range seat.After(s.View, lens.Key{Table: table.Slot, ID: mark + strings.Repeat("\x00", len(mark))}) { // seats sort by length first
 				if key.Table != table.Slot || len(key.ID) != 2*len(mark) || !strings.HasPrefix(key.ID, mark) {

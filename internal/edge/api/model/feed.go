@@ -64,6 +64,7 @@ type FeedProgress struct {
 type IDs struct {
 	IDs []string `json:"ids"`
 	// Marks each ask for the ids that begin with it and are twice as long, of records that have moved or been erased. An import makes such ids.
+	// The [ListMark] of a list also gives the id of the last item that an import had written there, and that has been erased.
 	Marks []string `json:"marks,omitempty"`
 }
 

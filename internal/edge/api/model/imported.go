@@ -1,6 +1,18 @@
 package model
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// ListMark returns the mark of the items that a record has in a list.
+func ListMark(list schema.Slot, parent string) string {
+	return fmt.Sprintf("%0*x", MarkDigits, xxh3.HashString(fmt.Sprint(list, " ", parent)))
+}
 
 // IsMadeID reports whether an id is like those that an import makes for rows that have none.
 func IsMadeID(id string) bool {
@@ -42,6 +54,8 @@ type Unsaid struct {
 	Paths []string `json:"paths,omitempty"`
 	// Sure says that no row has had a value for those. Release 0.4 left no trace of a cell whose value was on show.
 	Sure bool `json:"sure,omitempty"`
+	// Covered are the paths of the fields whose values in the base and in the record look alike in this version, and differ in another.
+	Covered []string `json:"covered,omitempty"`
 	// Borrowed says that the whole base is from the imports of other subjects.
 	Borrowed bool `json:"borrowed,omitempty"`
 }
