@@ -107,9 +107,16 @@ func TestAClusterIsUpgradedNodeByNode(t *testing.T) {
 		}
 		must.Do(t, wantError(f.node(step.node).Require(gate), gate.Name))
 	}
+	lastShut := uint64(time.Now().UnixMilli())
+	if since := f.node(0).OpenSince(gate); since != 0 {
+		t.Errorf("a shut gate has been open since %d", since)
+	}
 	restart(1, newer)
 	for _, i := range f.running() {
 		f.eventually(func() error { return f.node(i).Require(gate) })
+		if since := f.node(i).OpenSince(gate); since < lastShut {
+			t.Errorf("the gate was shut at %d, and is said to have been open since %d", lastShut, since)
+		}
 	}
 	stops(1, older, "has moved on")
 	restart(1, newest)
