@@ -6,15 +6,14 @@ Two models tested the fixes to scopes, tokens and shared tablets that followed r
 
 The first found ten bugs. Six refused or held honest work that release 0.4 applies: after a restore, an upgrade, or a change of scopes. The other four were holes that 0.4 has too. See [the guard's errors](bugs/first-guard-of-tenure-was-wrong-both-ways.md) and [the ways round hiding](bugs/first-fix-of-hiding-left-two-ways-round.md). The second test found that all ten scripts now pass.
 
-The second found four bugs, and mended three itself: [an upload](bugs/copied-reference-never-counts-as-uploaded.md), [a sign-out in Go](bugs/go-sign-out-strands-work-with-no-user.md) and [a wrongly trusted user](bugs/former-clerk-passes-for-a-user-of-04.md). It also wrote scripts for four admitted holes. These five are open:
+The second found four bugs, and mended three itself: [an upload](bugs/copied-reference-never-counts-as-uploaded.md), [a sign-out in Go](bugs/go-sign-out-strands-work-with-no-user.md) and [a wrongly trusted user](bugs/former-clerk-passes-for-a-user-of-04.md). It also wrote scripts for four admitted holes. [A Go app's want of files](bugs/go-device-with-a-part-cannot-download-files.md) has since been mended. These four are open:
 
 | Bug | Script | Why it is open |
 |---|---|---|
-| [A file that is copied to another space never arrives](bugs/part-fetches-any-file-by-its-hash.md), which is new | `lab/open/scopes/file-copied-to-another-space-never-arrives-once-its-job-has-left.mjs` | `FileService.borrow` must fetch the bytes, and `openFor` refuses them. A device's word that it only passes them on cannot be checked. By reading, to replace the job's file does the same. |
-| A kept reference fetches a file | `lab/open/scopes/kept-reference-fetches-the-file-of-a-job-that-left-her.mjs` | The leader would need proof that she has read or sent the bytes. |
+| [A file that is copied to another space never arrives](bugs/part-fetches-any-file-by-its-hash.md), which is new | `lab/open/scopes/file-copied-to-another-space-never-arrives-once-its-job-has-left.mjs` | `FileService.borrow` must fetch the bytes, and `OpenFor` refuses them. A device's word that it only passes them on cannot be checked. By reading, to replace the job's file does the same. |
+| A kept reference fetches a file | `lab/open/scopes/kept-reference-fetches-the-file-of-a-job-that-left-her.mjs` | The leader would need proof that she has read or sent the bytes. [A later study](kept-references.md) has a design. |
 | [Any job can be overwritten for a week](who-has-held-a-record.md) after the upgrade | `lab/open/scopes/any-job-can-be-overwritten-for-a-week-after-the-upgrade.mjs` | Honest work has only the same evidence. The unchanged SDK does it with `create`. |
 | The same after a restore | `lab/open/scopes/any-job-can-be-overwritten-for-a-week-after-a-restore.mjs` | The reason is the same. |
-| [A Go app with a part gets no files](bugs/go-device-with-a-part-cannot-download-files.md) | `lab/open/native/go-device-with-a-part-cannot-open-its-own-jobs-file.mjs` | A small fix is designed, but it widens access. |
 
 The first also noted an intended effect. After an upgrade, a stored rule `allow: after.discount <= after.price` on update, with a hidden price, holds every update by a technician, even of notes. With `valid:`, only the discount's edit is held.
 

@@ -137,6 +137,10 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 				check(name, caller, http.StatusNotFound)
 				continue
 			}
+			if name == "part" && strings.HasSuffix(path, "{space}/files/{hash}") { // nor any record that names the file
+				check(name, caller, http.StatusNotFound)
+				continue
+			}
 			may := public || slices.Contains(allowed(path), name)
 			check(name, caller, map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[may])
 		}

@@ -96,7 +96,7 @@ func (s *Server) uploadFile(c *call) error {
 }
 
 func (s *Server) file(c *call) error {
-	content, _, err := s.Files.Open(c.ctx, c.tab.Account, c.r.PathValue("space"), c.r.PathValue("hash"))
+	content, _, err := s.Files.OpenFor(c.ctx, c.grant, c.tab.Account, c.r.PathValue("space"), c.r.PathValue("hash"))
 	if err != nil {
 		return err
 	}

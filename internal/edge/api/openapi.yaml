@@ -243,6 +243,7 @@ paths:
                         id: { type: string }
                         paths: { type: array, items: { type: string }, description: The fields whose values come from defaults or formulas. }
                         sure: { type: boolean, description: No row has had a value for those fields. }
+                        covered: { type: array, items: { type: string }, description: "The fields that look as they do in the record, but differ from it in another version." }
                         borrowed: { type: boolean, description: All the values are from the imports of other subjects. }
                   gone: { type: integer, description: "With no ids, how many records with ids of 32 hexadecimal digits have moved away or been erased." }
         default: *problem

@@ -192,7 +192,7 @@ func (s *Server) routes() []route {
 		{get, "/v1/spaces/{space}/rejections", reader, s.opened(s.rejections)},
 		{get, "/v1/spaces/{space}/untranslated", reader, s.opened(s.untranslated)},
 		{get, "/v1/spaces/{space}/log", reader, s.opened(s.log)},
-		{get, "/v1/spaces/{space}/files/{hash}", reader, s.opened(s.file)},
+		{get, "/v1/spaces/{space}/files/{hash}", holder, s.opened(s.file)},
 		{post, "/v1/spaces/{space}/files/{hash}/upload", reader, s.opened(s.uploadFile)},
 
 		{post, "/v1/admin/catalog/check", checker, s.formed(s.check)},

@@ -10,9 +10,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 )
 
-// openFor is [Service.Open] for a token that may follow the space. One with a part gets only the files of records that it may read.
+// OpenFor is [Service.Open] for a token that may follow the space. One with a part gets only the files of records that it may read.
 // Any other looks as if it had yet to arrive, which it may have.
-func (s *Service) openFor(ctx context.Context, grant *auth.Grant, account *budget.Account, name, hash string) (io.ReadSeekCloser, int64, error) {
+func (s *Service) OpenFor(ctx context.Context, grant *auth.Grant, account *budget.Account, name, hash string) (io.ReadSeekCloser, int64, error) {
 	content, size, err := s.Open(ctx, account, name, hash)
 	if err != nil || !grant.ReadsPart(name) || !s.MaySearchParts() {
 		return content, size, err
