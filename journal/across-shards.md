@@ -38,7 +38,7 @@ the *arbiter*, and the staged spaces are then *released*. Two shards take three 
 ## The price
 
 A staged space takes no other transaction, and its readers wait, usually for two commits. If its sender dies, that is a second. If the arbiter's shard then has no quorum, the space waits until it has one, as in any two-phase commit.
-To keep that from spreading, a sender first reads from the arbiter's shard, and stages nothing if that is down. Pushes that stage one busy space also go one at a time, where those within a shard share a commit.
+To keep that from spreading, a sender first [asks each shard whether it can commit](a-stage-always-ends.md), and stages nothing if one cannot. Pushes that stage one busy space also go one at a time, where those within a shard share a commit.
 
 ## Figures
 

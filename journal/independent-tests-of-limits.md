@@ -27,15 +27,15 @@ Thirteen runs of a checked load and two variants, on one, three and five nodes, 
 
 ## The fixes to waits and disks
 
-The second test found two regressions, and mended both: [a full node deleted a shard's last copy](bugs/full-node-deletes-the-last-copy.md), and [no node was ready while all disks stalled](bugs/no-node-is-ready-while-all-disks-stall.md). It did not run `lab/sim` or `lab/faults` on those mends. It also found a form on a moved job that could not remove an item after an erasure, which has since been mended with other bugs of forms. These are open:
+The second test found two regressions, and mended both: [a full node deleted a shard's last copy](bugs/full-node-deletes-the-last-copy.md), and [no node was ready while all disks stalled](bugs/no-node-is-ready-while-all-disks-stall.md). It did not run `lab/sim` or `lab/faults` on those mends. It also found a form on a moved job that could not remove an item after an erasure, which has since been mended with other bugs of forms. These were open:
 
 | Bug | Script | Design, not built |
 |---|---|---|
-| [A full shard stops a space on another](bugs/full-shard-stops-a-space-on-another.md) | `lab/open/core/full-shard-stops-a-space-on-another.mjs` | Count a leader with no room as slow. |
-| [A split that begins during a push stops a space](bugs/split-stops-a-space-on-another-shard.md) | `lab/open/core/split-that-begins-during-a-push-stops-a-space.mjs` | Let a frozen arbiter rule, or have the freeze wait for open spans. |
-| [A much-moved job is never found](bugs/late-edit-never-finds-a-much-moved-job.md) | `lab/open/core/late-edit-never-finds-a-job-that-moved-hundreds-of-times.mjs` | Keep each pursuit in the carrier. |
+| [A full shard stops a space on another](bugs/full-shard-stops-a-space-on-another.md) | Since mended, as its page says | Count a leader with no room as slow. |
+| [A split that begins during a push stops a space](bugs/split-stops-a-space-on-another-shard.md) | Since mended, as its page says | Let a frozen arbiter rule, or have the freeze wait for open spans. |
+| [A much-moved job is never found](bugs/late-edit-never-finds-a-much-moved-job.md) | Since mended, as its page says | Keep each pursuit in the carrier. |
 | [Look-ups wait for a silent node](bugs/every-look-up-waits-for-a-silent-first-node.md) | `lab/open/core/every-look-up-waits-for-a-silent-first-node.mjs` | Begin with the connected node. |
-| [A part's download starts again](bugs/download-of-a-part-starts-again.md) | `lab/open/scopes/download-of-a-part-starts-again-if-one-of-its-jobs-is-edited.mjs` | Let a device replace single pages. The check is `checkPages` in `scope/send.go`. |
+| [A part's download starts again](bugs/download-of-a-part-starts-again.md) | Since mended, as its page says | Let a device replace single pages. The check is `checkPages` in `scope/send.go`. |
 
 Only the first was played on release 0.4, which has it too.
 

@@ -2,8 +2,12 @@
 
 **Who found it.** An independent test of the fixes to waits and disks, by a model. Release 0.4 has it too.
 
-**How it showed.** Three nodes of five had 5% of their disks free, so one shard took no writes, while another had a quorum with room. Tablets returned whose edits went to and fro between the two. Edits to their space on the shard with room then stopped, which breaks P14. The control, with the same edits made one space after the other, passes. The script is `lab/open/core/full-shard-stops-a-space-on-another.mjs`.
+**How it showed.** Three nodes of five had 5% of their disks free, so one shard took no writes, while another had a quorum with room. Tablets returned whose edits went to and fro between the two. Edits to their space on the shard with room then stopped, which breaks P14. The control, with the same edits made one space after the other, passes.
 
-**The cause** was read in the code. `readIsSlow`, in `internal/shard/routing/span.go`, ignores whether a shard has room. So a push across shards does not notice that its arbiter's disks are all full.
+**Cause.** Before it staged anything, a push asked each shard by a read whether it was slow. A shard with full disks answers reads, but could write no ruling, and only a ruling frees a staged space.
 
-**It is open.** It remains from the fixes for a lost shard and [a splitting one](split-stops-a-space-on-another-shard.md). The proposal is to have that read answer "slow" if the leader has no room. Nobody has tried it. `isDelay` also does not know `errNoRoom`, which has no script.
+**Fix.** Each shard must [just have committed something](../a-stage-always-ends.md). In case a disk runs low after that, rulings and releases may use its reserve. In the finder's story the slowest edit then took 26 ms, where one had waited over 20 s.
+
+**Tests.** `TestNoSpaceIsStagedForAnArbiterThatAnswersButCannotCommit` and `TestAStageEndsWhateverStopsItsShardsMeanwhile` in `internal/shard/routing`, and `TestOnlyAProposalThatMayUseTheReserveIsTakenOnALowDisk` in `internal/replication/cluster`.
+
+**Cost.** A push across shards first takes an empty commit on each shard that has been idle.

@@ -10,6 +10,6 @@
 
 **Test.** `TestNoSpaceIsStagedForAnArbiterThatASplitHasFrozen` in `internal/shard/routing`.
 
-**What remains.** A freeze that lands in the few milliseconds between that question and the last share still has the effect. To end that, a frozen range would have to take rulings and pass them on to its child, or the freeze would have to wait for the spans under way.
+**Review.** An independent test of this fix, by a model, had twelve tablets push across two shards while one was split. The freeze then lands after some push's question, and a space of the other shard waited 10 s and 20 s in two runs. So the fix covers only pushes that begin after the freeze.
 
-**Review.** An independent test of this fix, by a model, had twelve tablets push across two shards while one was split. The freeze then lands after some push's question, and a space of the other shard waited 10 s and 20 s in two runs. So the fix covers only pushes that begin after the freeze, and the rest is open.
+**Second fix.** A frozen arbiter [now rules without writing](../a-stage-always-ends.md). In that tester's story, the slowest edit during a split of 27 s took 633 ms, with zones 60 ms apart. The tests are `TestAStageEndsWhateverStopsItsShardsMeanwhile` and `TestAnArbiterThatASplitHasClosedGivesNoRuling`.

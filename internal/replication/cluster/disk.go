@@ -242,6 +242,21 @@ func (n *Node) watchRoom() {
 // Reserve returns how much of a disk must be free for a node to take proposals.
 func Reserve(totalBytes uint64) uint64 { return min(reserveBytes, totalBytes/reserveShare) }
 
+type reserveKey struct{}
+
+// WithReserve lets [Node.ProposeHere] use the first half of the disk's reserve. It is for the few proposals that end what has been begun.
+func WithReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reserveKey{}, true)
+}
+
+// HasReserve reports whether a context comes from [WithReserve].
+func HasReserve(ctx context.Context) bool { return ctx.Value(reserveKey{}) != nil }
+
+func (n *Node) hasRoomFor(proposing context.Context) bool {
+	room := n.room.Load()
+	return room == roomy || room == low && HasReserve(proposing)
+}
+
 func (n *Node) measureRoom() {
 	usage, err := n.config.FS.GetDiskUsage(n.config.Dir)
 	if err != nil {

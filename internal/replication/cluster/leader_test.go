@@ -69,3 +69,15 @@ func TestDatedEpochsRiseWithEachRecovery(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAProposalThatMayUseTheReserveIsTakenOnALowDisk(t *testing.T) {
+	f := newFleet(t, 1, cluster.Config{Shards: 1, Replicas: 1})
+	n := f.node(0)
+	f.write(0, 1)
+	f.disks[0].low.Store(true)
+	f.awaitStatus("a low disk", func(s cluster.Status) bool { return s.Nodes[0].Problem == "disk nearly full" })
+	if _, err := n.ProposeHere(f.context(), 0, n.Identity().Epoch, []byte("plain")); err == nil {
+		t.Error("a plain proposal has used the reserve")
+	}
+	must.Get(n.ProposeHere(cluster.WithReserve(f.context()), 0, n.Identity().Epoch, []byte("release")))
+}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 )
 
 // A disk is a file system in memory that can lose power, fail and fill up.
@@ -17,6 +19,7 @@ type disk struct {
 	memory   *vfs.MemFS
 	failSync atomic.Bool
 	full     atomic.Bool
+	low      atomic.Bool
 	lost     atomic.Pointer[string] // the next read under this path meets a lost sector
 	syncTime atomic.Int64           // of the log, as a time.Duration
 	hang     sync.RWMutex           // syncs of the log wait while it is locked
@@ -57,6 +60,8 @@ func (d *disk) synced() *disk { return newDisk(d.memory.CrashClone(vfs.CrashClon
 func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if d.full.Load() {
 		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
+	} else if d.low.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: cluster.Reserve(1<<40) * 3 / 4}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
 }

@@ -257,7 +257,7 @@ func (w *worker) propose(ctx context.Context, cmd []byte) ([]byte, error) {
 	if !n.groups[w.group].view.Load().leads() {
 		return nil, replica.ErrNotHere
 	}
-	if n.room.Load() != roomy && w.group != placement.Directory {
+	if !n.hasRoomFor(ctx) && w.group != placement.Directory {
 		return nil, errNoRoom
 	}
 	if w.holdsBack(cmd) {

@@ -116,6 +116,9 @@ func (d *Decider) timerOf(p *plan, tx *lead.Tx) (isOver func() bool) {
 	} else if p.isWhole { // all of its work is then lost
 		limit = tx.PromptTime()
 	}
+	if p.isGuest && (p.least > 0 || !p.isWhole) { // another group waits, and little is lost if it ends early
+		limit = min(limit, callTime)
+	}
 	return func() bool { return d.config.Now().Sub(began) > limit }
 }
 

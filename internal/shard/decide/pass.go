@@ -35,6 +35,8 @@ type plan struct {
 	least int
 	// holdsStages is as in [workplace].
 	holdsStages bool
+	// isGuest says that it has late edits to a group other than the one that they were sent to.
+	isGuest bool
 }
 
 // A track is a run, or several that have been joined.
@@ -81,6 +83,7 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 		if err != nil || hasForbidden && hasGroups {
 			break
 		}
+		p.isGuest = p.isGuest || run.isLate() && wire.Group(run.Seat()) != wire.Group(run.Space)
 		if p.bytes += run.Bytes(); at < 0 {
 			at, p.spaces, latest = len(p.spaces), append(p.spaces, name), append(latest, -1)
 		}

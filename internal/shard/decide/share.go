@@ -89,6 +89,7 @@ func (d *Decider) decideShare(ctx context.Context, shard uint32, s *Share) (repl
 	} else if len(p.steps) < len(s.Runs) {
 		return ShareReply{Clear: len(p.steps)}, nil
 	}
+	s.IsGuest = p.isGuest
 	p.isWhole, p.least, p.holdsStages = true, s.Least, len(s.Staged) > 0 || s.IsOutOfOrder
 	reply.Reply, err = d.carryOut(ctx, shard, &s.Request, p, func(work func([]*lead.Tx) error) (err error) {
 		if s.Arbiter != "" {

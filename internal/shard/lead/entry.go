@@ -2,6 +2,7 @@ package lead
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -64,6 +65,8 @@ type proposal struct {
 	group command.Group
 	parts [][]byte
 	rows  int
+	// endsStage says that it is a ruling or a release, which may use the disk's reserve.
+	endsStage bool
 }
 
 func proposalOf(all []*command.Transaction) (p proposal) {
@@ -94,7 +97,7 @@ func (l *Leader) share(shard uint32, e *entry) {
 	}
 	l.mu.Unlock()
 
-	result, err := l.propose(shard, e.epoch, e.batch.Encode())
+	result, err := l.propose(l.ctx, shard, e.epoch, e.batch.Encode())
 	l.mu.Lock()
 	box.inFlight--
 	if box.gathering != nil && box.hasRoomFor(box.gathering) {
@@ -138,16 +141,23 @@ func (l *Leader) proposeAlone(shard uint32, epoch uint64, p proposal) error {
 	if p.rows >= wideRows {
 		defer l.awaitWideTurn(shard)()
 	}
+	ctx := l.ctx
+	if p.endsStage {
+		ctx = cluster.WithReserve(ctx)
+	}
 	for _, next := range append(p.parts, (&command.Batch{p.group}).Encode()) {
-		if result, err := l.propose(shard, epoch, next); err != nil || result.Of(0) != command.NotRefused {
+		if result, err := l.propose(ctx, shard, epoch, next); err != nil || result.Of(0) != command.NotRefused {
 			return cmp.Or(err, errorOf(result.Of(0)))
 		}
 	}
 	return nil
 }
 
-func (l *Leader) propose(shard uint32, epoch uint64, encoded []byte) (command.Result, error) {
-	result, err := l.config.Cluster.ProposeHere(l.ctx, shard, epoch, encoded)
+func (l *Leader) propose(ctx context.Context, shard uint32, epoch uint64, encoded []byte) (command.Result, error) {
+	result, err := l.config.Cluster.ProposeHere(ctx, shard, epoch, encoded)
+	if replica := l.Replica(shard); replica != nil {
+		replica.NoteProposal(err == nil && !cluster.HasReserve(ctx))
+	}
 	if err != nil && l.ctx.Err() != nil {
 		return command.Result{}, cluster.ErrNotLeader
 	} else if err != nil {

@@ -265,7 +265,7 @@ func (l *Leader) beginInEpoch(replica *space.Replica, id spaceID) (*space.Tx, er
 	}
 	epoch := epochs[len(epochs)-1]
 	if f := replica.Facts(); f != nil && !f.Importing && !slices.Contains(f.Epochs, epoch) {
-		if _, err := l.propose(id.shard, epoch, new(command.Epochs(epochs)).Encode()); err != nil {
+		if _, err := l.propose(l.ctx, id.shard, epoch, new(command.Epochs(epochs)).Encode()); err != nil {
 			return nil, err
 		}
 	}
@@ -312,6 +312,9 @@ func (l *Leader) end(r *round, err error) {
 	isStale := errors.Is(err, store.ErrStale) || errors.Is(err, space.ErrMoved) && len(r.held) > 1
 	if r.flight == nil {
 		r.closeAll(err != nil || r.isSpoiled)
+	}
+	if err == nil {
+		r.hastenGuests()
 	}
 	ended := r.refused
 	l.mu.Lock()

@@ -49,7 +49,7 @@ func (tx *Tx) rulings() (*command.Transaction, error) {
 		return nil, cmp.Or(annex.Close(), store.ErrStale)
 	}
 	for _, p := range tx.affirmed {
-		if _, isRuled := rulingOn(annex, p); !isRuled {
+		if _, isRuled := rulingOn(annex.View, p); !isRuled {
 			rule(annex, p, true)
 		}
 	}
@@ -58,13 +58,13 @@ func (tx *Tx) rulings() (*command.Transaction, error) {
 
 func isAnyRuledOut(annex *space.Tx, parts []Part) bool {
 	return slices.ContainsFunc(parts, func(p Part) bool {
-		takesEffect, isRuled := rulingOn(annex, p)
+		takesEffect, isRuled := rulingOn(annex.View, p)
 		return p.Epoch != annex.Epoch() || isRuled && !takesEffect
 	})
 }
 
 // rulingOn says what the arbiter has ruled on a part of its epoch. Once it has ruled on a later one, the answer can change nothing.
-func rulingOn(annex *space.Tx, p Part) (takesEffect, isRuled bool) {
+func rulingOn(annex *space.View, p Part) (takesEffect, isRuled bool) {
 	annex.Decode(rulingRows, p.Space, func(r *wire.Reader) {
 		epoch, revision, isFor := r.Uint(), r.Uint(), r.Bool()
 		isRuled = epoch == p.Epoch && revision >= p.Revision
@@ -87,21 +87,56 @@ var askRuling = Method[question, bool]{Name: "ruling on a stage"}
 // answerRuling gives the arbiter's ruling on a part, which is against it unless there is one already.
 func (l *Leader) answerRuling(_ context.Context, shard uint32, q question) (takesEffect bool, _ error) {
 	annex, err := l.beginInEpoch(l.Replica(shard), spaceID{shard, store.AnnexOf(q.Arbiter)})
-	if err != nil {
+	if errors.Is(err, space.ErrMoved) {
+		return l.frozenRuling(shard, q)
+	} else if err != nil {
 		return false, err
 	}
-	takesEffect, isRuled := rulingOn(annex, q.Part)
+	takesEffect, isRuled := rulingOn(annex.View, q.Part)
 	if annex.Epoch() != q.Epoch {
 		return false, cmp.Or(busyIfStale(annex.Close()), errEpochEnded)
 	} else if isRuled { // which is final, however far behind this replica is
 		return takesEffect, busyIfStale(annex.Close())
 	}
 	rule(annex, q.Part, false)
-	t, err := annex.Finish()
+	return false, l.proposeRuling(shard, annex)
+}
+
+func (l *Leader) proposeRuling(shard uint32, tx *space.Tx) error {
+	epoch := tx.Epoch()
+	t, err := tx.Finish()
 	if err == nil {
-		err = l.proposeAlone(shard, q.Epoch, proposalOf([]*command.Transaction{t}))
+		p := proposalOf([]*command.Transaction{t})
+		p.endsStage = true
+		err = l.proposeAlone(shard, epoch, p)
 	}
-	return false, busyIfStale(err)
+	return busyIfStale(err)
+}
+
+// frozenRuling is the ruling of an arbiter that a split has frozen, and that can write none. To have none is then final. A sender chooses
+// the shard of its last share before it stages anything, and a split closes the arbiter here before any map names the new shard. So if it is
+// not yet closed, that share can only come here, or to an earlier parent, and is refused. The new shard would rule against the part too.
+func (l *Leader) frozenRuling(shard uint32, q question) (takesEffect bool, _ error) {
+	replica := l.Replica(shard)
+	own, err := l.beginInEpoch(replica, spaceID{shard, space.Own})
+	if err != nil {
+		return false, err
+	} else if err := l.proposeRuling(shard, own); err != nil { // which writes nothing, but shows that the replica is current
+		return false, err
+	}
+	annex := store.AnnexOf(q.Arbiter)
+	err = replica.ReadSpace(annex, func(r *space.Reader) error {
+		if r.Epoch() != q.Epoch {
+			return errEpochEnded
+		} else if !r.Facts().Bounds.Reached(command.Frozen, annex) { // the replica has been replaced meanwhile
+			return cluster.ErrBusy
+		} else if r.Facts().Bounds.Reached(command.Closed, annex) {
+			return space.ErrMoved
+		}
+		takesEffect, _ = rulingOn(r.Space(annex), q.Part)
+		return nil
+	})
+	return takesEffect, err
 }
 
 var errEpochEnded = errors.New("the epoch in which the edits were staged has ended")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -51,6 +52,8 @@ type Staging struct {
 	Arbiter string
 	// IsOutOfOrder says that their sender may have staged a higher shard. They then fail with [space.ErrStaged] rather than wait for a release.
 	IsOutOfOrder bool
+	// IsGuest says that they have edits that were sent to another group. Their own leader sets it. See prompt.go.
+	IsGuest bool
 }
 
 // Stage is [Leader.DoAcross], but it only stages the transactions, and returns the parts that those which change anything have become.
@@ -71,7 +74,7 @@ func (j *job) stage(q *queue, t *command.Transaction) *command.Transaction {
 	if q.memos.basis.Revision++; len(t.Entries) == 0 {
 		q.memos = memos{} // the log would not show whether it has taken effect
 	}
-	q.stagedHead = q.tx.Head()
+	q.stagedHead, j.stagedAt = q.tx.Head(), time.Now()
 	j.parts = append(j.parts, Part{t.Space, q.tx.Epoch(), t.Revision})
 	return (&space.Stage{Arbiter: j.staging.Arbiter, Epoch: q.tx.Epoch(), Transaction: t}).Enter()
 }
@@ -129,6 +132,7 @@ func (l *Leader) answerRelease(ctx context.Context, shard uint32, q Release) (st
 // a waiting round may all try at once. Replicas keep the parts of only one attempt, so the releases that need parts take turns.
 func (l *Leader) proposeReleases(replica *space.Replica, shard uint32, epoch uint64, all []*command.Transaction) error {
 	p := proposalOf(all)
+	p.endsStage = true
 	if len(p.parts) > 0 {
 		turn, _ := l.releasing.LoadOrStore(shard, new(sync.Mutex))
 		turn.(*sync.Mutex).Lock()

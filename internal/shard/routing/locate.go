@@ -91,7 +91,7 @@ var readSeats = query.Read[seatQuestion, []Place]{
 	},
 }
 
-// maxHops is how many of one record's pointers are followed before the search begins again. Only records that keep moving can have more.
+// maxHops is how many of one record's pointers a search follows one after another. The next search goes on from there.
 const maxHops = 1 << 10
 
 var errTooManyHops = fmt.Errorf("a record is still not found after %d spaces", maxHops)
@@ -101,31 +101,38 @@ func (c *Client) Locate(ctx context.Context, account *budget.Account, from strin
 	return c.locate(ctx, account, from, "", 0, addresses)
 }
 
+// A lookup is one call's following of pointers from a space.
+type lookup struct {
+	*Client
+	account       *budget.Account
+	from, subject string
+	program       uint64
+}
+
 // A pursuit is how far the pointers of one address have been followed.
 type pursuit struct {
 	address lens.Address
 	place   Place
-	hops    int
+	route   []waypoint // those that have answered
+	hops    int        // that it has made one after another
 	err     error
 }
 
 // locate asks several spaces at a time, and always those of the first addresses that it has yet to find. Even with an error it returns
 // a place for each address. That of one which it has not found has no space.
 func (c *Client) locate(ctx context.Context, account *budget.Account, from, subject string, program uint64, addresses []lens.Address) (places []Place, err error) {
+	s := lookup{c, account, from, subject, program}
 	all, open := make([]pursuit, len(addresses)), make([]*pursuit, len(addresses))
 	for i := range all {
 		all[i].address, all[i].place.Pointer, open[i] = addresses[i], from, &all[i]
 	}
 	for origin := ""; len(open) > 0; origin = from {
 		groups := byNextSpace(open, c.CallsAtOnce)
-		c.eachAtOnce(len(groups), func(i int) {
-			q := seatQuestion{Space: groups[i][0].place.Pointer, From: origin, Program: program}
-			if q.Space == from {
-				q.Subject = subject
-			}
-			c.hop(ctx, account, q, groups[i])
-		})
+		c.eachAtOnce(len(groups), func(i int) { s.hop(ctx, origin, groups[i]) })
 		open = slices.DeleteFunc(open, func(p *pursuit) bool { return p.err != nil || p.place.IsHere() })
+		if origin == "" && len(open) > 0 {
+			s.retrace(ctx, open)
+		}
 		if ctx.Err() != nil {
 			for _, p := range open {
 				p.err = ctx.Err()
@@ -135,6 +142,7 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from, subj
 	}
 	places = make([]Place, len(all))
 	for i := range all {
+		c.routes.note(all[i].route, all[i].err == nil)
 		if err = cmp.Or(err, all[i].err); all[i].err == nil {
 			places[i] = all[i].place
 		}
@@ -156,28 +164,44 @@ func byNextSpace(open []*pursuit, most int) (groups [][]*pursuit) {
 }
 
 // hop asks one space about some pursuits, and takes each a step further or gives it an error.
-func (c *Client) hop(ctx context.Context, account *budget.Account, q seatQuestion, group []*pursuit) {
-	for _, p := range group {
-		q.Addresses = wire.AppendAddress(&p.address, q.Addresses)
+func (s *lookup) hop(ctx context.Context, origin string, group []*pursuit) {
+	asked := make([]waypoint, len(group))
+	for i, p := range group {
+		asked[i] = p.next()
 	}
-	var answers []Place
-	err := account.Pace(ctx, budget.Query+budget.Ops(len(group)))
-	if err == nil {
-		answers, err = AskAbout(ctx, c, q.Space, readSeats, q)
-	}
+	answers, err := s.ask(ctx, origin, asked)
 	for i, p := range group {
 		if p.err = err; err != nil {
 			continue
 		}
-		next := answers[i]
-		next.IsCutOff, next.IsRenumbered = p.place.IsCutOff || next.IsCutOff, p.place.IsRenumbered || next.IsRenumbered
-		next.Held = append(p.place.Held, next.Held...)
-		if next.leftFirst = p.place.leftFirst; p.hops == 0 && !next.IsHere() {
-			next.leftFirst = next.Left
-		}
-		p.place, p.address, p.hops = next, next.addressOf(p.address.Key), p.hops+1
-		if p.hops > maxHops && !next.IsHere() {
+		p.advance(asked[i], answers[i])
+		if p.hops++; p.hops > maxHops && !p.place.IsHere() {
 			p.err = errTooManyHops
 		}
 	}
+}
+
+// ask returns the answers at some waypoints, which are all of one space. origin is [seatQuestion.From].
+func (s *lookup) ask(ctx context.Context, origin string, asked []waypoint) ([]Place, error) {
+	q := seatQuestion{Space: asked[0].space, From: origin, Program: s.program}
+	if q.Space == s.from {
+		q.Subject = s.subject
+	}
+	for _, w := range asked {
+		q.Addresses = append(q.Addresses, w.address...)
+	}
+	if err := s.account.Pace(ctx, budget.Query+budget.Ops(len(asked))); err != nil {
+		return nil, err
+	}
+	return AskAbout(ctx, s.Client, q.Space, readSeats, q)
+}
+
+// advance takes in the answer at the pursuit's next waypoint.
+func (p *pursuit) advance(at waypoint, next Place) {
+	next.IsCutOff, next.IsRenumbered = p.place.IsCutOff || next.IsCutOff, p.place.IsRenumbered || next.IsRenumbered
+	next.Held = append(p.place.Held, next.Held...)
+	if next.leftFirst = p.place.leftFirst; len(p.route) == 0 && !next.IsHere() {
+		next.leftFirst = next.Left
+	}
+	p.place, p.address, p.route = next, next.addressOf(p.address.Key), append(p.route, at)
 }

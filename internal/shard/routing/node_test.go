@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,6 +43,7 @@ type node struct {
 	writers uint64
 	// isGateShut has it work as it must while some node runs release 0.3.
 	isGateShut bool
+	lowShards  sync.Map // see [lowDisk]
 }
 
 func startNode(t *testing.T) *node { return startPatientNode(t, 0) }
@@ -56,7 +58,7 @@ func newNode(t *testing.T, patience time.Duration) *node {
 	dir, logger := must.EvidenceDir(t), must.Logger(t)
 	store := must.Get(machine.Open(machine.Config{Dir: filepath.Join(dir, "state"), Reads: routing.Reads, Logger: logger, CacheBytes: 8 << 20, Uncontained: true, StagePatience: patience}))
 	n := &node{T: t, member: must.Get(cluster.Start(cluster.Config{Dir: dir, Format: cluster.DatedFormat, Shards: 4, Logger: logger}, store))}
-	n.leader = lead.New(lead.Config{Cluster: n.member, Replicas: store, MayBatch: func() bool { return !n.isGateShut }})
+	n.leader = lead.New(lead.Config{Cluster: lowDisk{n.member, n}, Replicas: store, MayBatch: func() bool { return !n.isGateShut }})
 	t.Cleanup(func() {
 		n.leader.Close()
 		must.Get(0, n.member.Close())

@@ -115,7 +115,7 @@ func (k *carrier) spanOf(runs []Run) *span {
 // stepsOfSpan returns how many stretches cost as much as a span on so many shards, with one to spare for keeping their readers waiting.
 func stepsOfSpan(shards int) int { return 2*shards + 2 }
 
-// readIsSlow is answered by a shard that has a quorum, about one of its spaces. One that a split has frozen can neither commit nor rule.
+// readIsSlow stands in for [lead.PromptMethod] beside release 0.4. It cannot tell whether a shard that answers could also commit.
 var readIsSlow = query.Read[string, bool]{
 	Name: "is slow", AtLeader: true, Only: func(string) string { return space.Own },
 	Run: func(r *space.Reader, name string) (bool, error) {
@@ -123,7 +123,7 @@ var readIsSlow = query.Read[string, bool]{
 	},
 }
 
-// isPrompt reports whether every shard of a span answers soon, and is not slow. The sender holds a place among the backlogs of the first
+// isPrompt reports whether every shard of a span can commit, and is not slow. The sender holds a place among the backlogs of the first
 // run's shard, and staged spaces keep their users waiting, so it must not go on to wait for any other shard. A shard that has not answered is
 // remembered for a moment, so that the submissions in line behind this one need not each find that out.
 func (k *carrier) isPrompt(ctx context.Context, s *span) bool {
@@ -135,12 +135,20 @@ func (k *carrier) isPrompt(ctx context.Context, s *span) bool {
 	areSlow := make([]bool, len(s.shares))
 	k.eachAtOnce(len(s.shares), func(i int) {
 		shard := s.shares[i].home.Shard
-		isSlow, err := Ask(ctx, k.Client, shard, readIsSlow, s.shares[i].runs[0].Seat())
-		if areSlow[i] = isSlow || err != nil; errors.Is(err, context.DeadlineExceeded) {
+		isPrompt, err := k.probe(ctx, shard, s.shares[i].runs[0].Seat())
+		if areSlow[i] = !isPrompt || err != nil; errors.Is(err, context.DeadlineExceeded) {
 			k.silentAt.Store(shard, time.Now())
 		}
 	})
 	return !slices.Contains(areSlow, true)
+}
+
+func (c *Client) probe(ctx context.Context, shard uint32, name string) (isPrompt bool, _ error) {
+	if c.MayProbe == nil || c.MayProbe() {
+		return lead.PromptMethod.Call(ctx, c.leader, shard, name)
+	}
+	isSlow, err := Ask(ctx, c, shard, readIsSlow, name)
+	return !isSlow, err
 }
 
 func (c *Client) wasSilent(shard uint32) bool {

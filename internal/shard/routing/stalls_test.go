@@ -8,10 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 )
 
@@ -35,6 +33,7 @@ func (d deafNode) Download(ctx context.Context, shard uint32, query []byte, atLe
 
 func (n *node) silence(name string) {
 	n.Client = routing.New(deafNode{n.member, n.Of(name)}, n.Catalog, n.leader)
+	n.MayProbe = func() bool { return false } // so it asks by a read whether a shard is prompt
 }
 
 // pushUntil sends some runs as a gateway does, with a deadline for each turn, and again after each failure, until a condition holds.
@@ -116,8 +115,7 @@ func TestNoSpaceIsStagedWhileAShardOfThePushIsSilent(t *testing.T) {
 func TestNoSpaceIsStagedForAnArbiterThatASplitHasFrozen(t *testing.T) {
 	n := startPatientNode(t, time.Hour)
 	first, second := n.inHashOrder()
-	freeze := command.HandOver{Stage: command.Frozen, From: space.Hash(second.space)}
-	must.Get(n.member.Propose(n.Context(), n.Of(second.space), freeze.Encode()))
+	n.handOver(second.space, command.Frozen)
 	isStaged := func() bool { return n.leader.Replica(n.Of(first.space)).IsStaged(first.space) }
 	first.pushUntil(func() bool { return isStaged() || n.head(first.space) == 1 }, inTurn(5, first, second)...)
 	n.expect(isStaged(), false)

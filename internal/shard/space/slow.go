@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,8 +21,9 @@ const restPerLoss, maxRest = 5, 30
 var ErrSlow = errors.New("the space is too slow for a commit across shards")
 
 type slowSpaces struct {
-	mu    sync.Mutex
-	until map[string]time.Time
+	mu        sync.Mutex
+	until     map[string]time.Time
+	committed atomic.Pointer[time.Time] // when the last proposal ended, or nil if that failed
 }
 
 // PromptTime returns the longest that a prompt space takes over one piece of work.
@@ -58,9 +60,30 @@ func (r *Replica) noteLoss(name string, lost time.Duration) {
 }
 
 // IsSlow reports whether a space has been slow of late, while this replica led it.
-func (r *Reader) IsSlow(name string) bool {
-	s := &r.replica.slow
+func (r *Reader) IsSlow(name string) bool { return r.replica.IsSlow(name) }
+
+// IsSlow is [Reader.IsSlow].
+func (r *Replica) IsSlow(name string) bool {
+	s := &r.slow
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Now().Before(s.until[name])
 }
+
+// NoteProposal takes note of how one of the leader's proposals has ended.
+func (r *Replica) NoteProposal(isCommitted bool) {
+	if isCommitted {
+		r.slow.committed.Store(new(time.Now()))
+	} else {
+		r.slow.committed.Store(nil)
+	}
+}
+
+// HasJustCommitted reports whether the leader's last proposal was committed, only a moment ago.
+func (r *Replica) HasJustCommitted() bool {
+	at := r.slow.committed.Load()
+	return at != nil && time.Since(*at) < r.moment()
+}
+
+// moment is a time that hardly anybody minds waiting.
+func (o *Options) moment() time.Duration { return o.stagePatience() / 16 }

@@ -87,6 +87,7 @@ type stages struct {
 type staging struct {
 	since    time.Time
 	released chan struct{}
+	saved    atomic.Int64 // of the time for which work waits for it: see [Replica.Hasten]
 }
 
 func (s *stages) current() map[string]*staging {
@@ -103,7 +104,7 @@ func (s *stages) set(name string, isStaged bool) {
 	all := map[string]*staging{}
 	maps.Copy(all, s.current())
 	if stay := all[name]; stay == nil && isStaged {
-		all[strings.Clone(name)] = &staging{time.Now(), make(chan struct{})}
+		all[strings.Clone(name)] = &staging{since: time.Now(), released: make(chan struct{})}
 	} else if stay != nil && !isStaged {
 		delete(all, name)
 		defer close(stay.released)
@@ -160,7 +161,14 @@ func (r *Replica) Overdue() (names []string) {
 // AwaitRelease waits for a space that is staged, and reports whether it was released before it was overdue.
 func (r *Replica) AwaitRelease(name string) bool {
 	stay := r.stages.current()[name]
-	return stay == nil || stay.await(stay.since.Add(r.stagePatience()))
+	return stay == nil || stay.await(stay.since.Add(r.stagePatience()-time.Duration(stay.saved.Load())))
+}
+
+// Hasten has [Replica.AwaitRelease] wait for a space's present stage only for a moment longer than some time, if that is less than usual.
+func (r *Replica) Hasten(name string, needed time.Duration) {
+	if stay := r.stages.current()[name]; stay != nil {
+		stay.saved.Store(int64(max(r.stagePatience()-r.moment()-needed, 0)))
+	}
 }
 
 func (stay *staging) await(deadline time.Time) bool {
