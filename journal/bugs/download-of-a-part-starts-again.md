@@ -10,10 +10,18 @@
 
 To go on regardless, and then send each record with a newer cell, was rejected. It misses a record that has left the scope, a closed conflict, and a child whose parent has come or gone.
 
-**Test.** `TestPagesGoOnUnderANewIndexUnlessTheirRecordsHaveChanged` in `internal/shard/scope`.
+**Test.** `TestPagesGoOnUnderANewIndexUnlessRecordsHaveEnteredOrLeftThem` in `internal/shard/scope`.
 
 **Cost.** The token is eight bytes longer, each record of a page is hashed, and the first pull under a new index reads all that the device has so far.
 
-**What remains.** The download still starts again if one of those records has changed, or if its pages had all been sent and its rounds had not. To mend that, a device would have to be able to replace single pages.
-
 **Review.** An independent test of this fix, by a model, read the digest and the token, and found no way to resume over a changed record. A token of release 0.4 does not parse, so its download begins again. It showed what remains: with one of her jobs edited between connections, a user had none after 40 connections in one run, and needed 37 in another, where 10 do otherwise.
+
+**Second fix.** The log usually reaches back beyond the last fold. If the download's mark shows that the user holds the same records at the new index's floor as when it began, the index reads from the log which of those have changed, and the download goes on as if it had never lost its index. That needs no change to any device, and also covers the rounds. See `internal/shard/scope/recall.go`.
+
+Our first idea was to send every record that the log had touched, as a put or a drop. The drops would have told the user the ids of her colleagues' jobs.
+Two more cases had to be ruled out. A child may have left and come back with its parent, so the old index left it out of the pages although the log has no step on it. And a round under the old index may have sent a record that has since gone again, so the token now says when its rounds began.
+
+`TestDownloadsThatOutlastTheirIndexesAgreeWithAFilterOfTheWhole` plays random histories of this kind. Of 40, 15 fail without the first of those two guards, and 2 without the second.
+The token is a few bytes longer, and an index reads its space's log once for such a download, while its other readers wait.
+
+**What remains.** If records have entered or left the part before the new index's floor, only the first fix applies. The download then starts again if its pages have changed, or had all been sent.

@@ -54,7 +54,7 @@ func (s *Server) pullPart(replica *space.Replica, p *Pull) (encoded []byte, _ er
 			q.Opening = s.opening
 		}
 		watch := pause.StartStopwatch()
-		plan := x.Plan(q)
+		plan := x.Plan(v, q)
 		planning := watch.Work(0)
 		return func() error {
 			return s.charging(v.Reader, p.Payer, planning, func() int {

@@ -14,7 +14,7 @@
 //   - A record's values leave the package only through [rules.Audience.Show], or as a body which that would not change.
 //
 // A guide to the files: index.go and label.go hold the index, build.go fills it from pages, and replay.go from the log. plan.go chooses
-// what a device is sent, and send.go encodes that. news.go tells gateways whom to wake, and files.go who may fetch a file. pool.go holds a node's indexes within its bound,
+// what a device is sent, and send.go encodes that. recall.go lets a download outlast an index. news.go tells gateways whom to wake, and files.go who may fetch a file. pool.go holds a node's indexes within its bound,
 // and keep.go keeps them level between reads.
 package scope
 
@@ -32,7 +32,7 @@ import (
 )
 
 // About how many bytes of memory each of these takes, besides its strings.
-const indexBytes, rowBytes, labelBytes, memberBytes, eventBytes, keyBytes, sleeperBytes = 4096, 210, 300, 24, 40, 14, 28
+const indexBytes, rowBytes, labelBytes, memberBytes, eventBytes, keyBytes, sleeperBytes = 4096, 218, 300, 24, 40, 14, 28
 
 // An Index is the scopes of one space under one catalog, as of one position. Its [Pool] guards it.
 type Index struct {
@@ -43,6 +43,8 @@ type Index struct {
 
 	// The index can say what was true at each position from floor to through, where the log's change had the time written.
 	floor, through, written uint64
+	// recalled is for how many positions before floor it knows which rows have changed: see recall.go.
+	recalled uint64
 	// now is the latest time in the log, by which records leave devices.
 	now int64
 	// No erasure is later than erased, and no stored notice than noticed.
@@ -98,9 +100,10 @@ type row struct {
 	// body and conflicts are encoded, as of asOf or the index's position, whichever is later. They are empty if the index keeps none.
 	body, conflicts string
 	asOf            uint64
-	size            int   // of the body, even then
-	until           int64 // when a root leaves devices, or 0
-	isInLog         bool  // [Index.keys] is known to say so
+	earlier         uint64 // the last of its steps that the index has recalled, or 0
+	size            int    // of the body, even then
+	until           int64  // when a root leaves devices, or 0
+	isInLog         bool   // [Index.keys] is known to say so
 }
 
 // An author is a device that has written to the space, or has conflicts there.

@@ -379,11 +379,11 @@ func TestANewCopyComesWithAllOfItsUsersNotices(t *testing.T) {
 	}
 }
 
-func TestPagesGoOnUnderANewIndexUnlessTheirRecordsHaveChanged(t *testing.T) {
+func TestPagesGoOnUnderANewIndexUnlessRecordsHaveEnteredOrLeftThem(t *testing.T) {
 	for change, copies := range map[string]int{
 		`update jobs other {"title": "Changed"}`: 1,
 		`update jobs j19 {"title": "Changed"}`:   1,
-		`update jobs j00 {"title": "Changed"}`:   2,
+		`update jobs j00 {"title": "Changed"}`:   1,
 		`update jobs j00 {"assignee": "bo"}`:     2,
 		`update jobs a {"assignee": "ana"}`:      2,
 	} {
@@ -403,6 +403,7 @@ func TestPagesGoOnUnderANewIndexUnlessTheirRecordsHaveChanged(t *testing.T) {
 			fresh.sync()
 			expect(t, "copies", ana.newCopies, copies)
 			expect(t, "her jobs", ana.ids("jobs"), fresh.ids("jobs"))
+			expect(t, "the first", fmt.Sprint(ana.Record(r.key("jobs", "").Table, "j00")), fmt.Sprint(fresh.Record(r.key("jobs", "").Table, "j00")))
 		})
 	}
 }

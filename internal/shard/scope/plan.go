@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -40,6 +41,7 @@ type download struct {
 	from, mark       uint64
 	// round and roundMark are from and mark for the next round. They are 0 until this one has taken an answer.
 	round, roundMark uint64
+	firstRound       uint64 // the position at which it was first sent anything of a round, or 0
 	told             uint64 // the position through which it has been told of erasures
 	// notified is the position through which it has had its notices. A new copy may be for another user than the cursor was, so it has had none.
 	notified uint64
@@ -52,7 +54,7 @@ type download struct {
 const tokenPrefix = "\x80\x00scope"
 
 func (d *download) numbers() []*uint64 {
-	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told, &d.audience, &d.notified, &d.sent}
+	return []*uint64{&d.cursor, &d.from, &d.mark, &d.round, &d.roundMark, &d.told, &d.audience, &d.notified, &d.sent, &d.firstRound}
 }
 
 func (d *download) token(opening uint64) string {
@@ -133,8 +135,8 @@ type touch struct {
 	wasHeld bool // before the stretch
 }
 
-// Plan works out the answer to a request.
-func (x *Index) Plan(q *Request) *Plan {
+// Plan works out the answer to a request. The index is level with the view.
+func (x *Index) Plan(v *space.View, q *Request) *Plan {
 	claims, _ := q.Claims.Decode().(map[string]any)
 	p := planner{x: x, ranks: map[*label]int{}, Plan: &Plan{
 		Request: q, Audience: x.scopes.Audience(claims), tuning: x.tuning, position: x.through, erased: x.erased, noticed: x.noticed,
@@ -146,8 +148,11 @@ func (x *Index) Plan(q *Request) *Plan {
 		}
 	}
 	p.markThere = wire.MakeMark(p.digestAt(x.through), x.written, q.IsTimed)
-	p.begin()
-	touched := p.touchedAfter(p.from)
+	p.begin(v)
+	touched := p.touchedAfter(max(p.from, x.floor))
+	if p.from < x.floor {
+		touched = p.addEarlier(touched, p.from)
+	}
 	if p.paged != wire.LastKey {
 		p.choosePages(touched)
 	}
@@ -158,11 +163,11 @@ func (x *Index) Plan(q *Request) *Plan {
 	return p.Plan
 }
 
-func (p *planner) begin() {
+func (p *planner) begin(v *space.View) {
 	audience := p.audienceDigest()
 	hasToken := p.Resume != "" && p.parse(p.Request) && p.audience == audience
 	switch {
-	case hasToken && p.isKnown(p.from, p.mark) && p.told <= p.position:
+	case hasToken && p.told <= p.position && (p.isKnown(p.from, p.mark) || p.mayRecall(v)):
 		p.form = asResumed
 	case p.isKnown(p.Cursor, p.Mark):
 		if p.download = (download{cursor: p.Cursor, from: p.Cursor, mark: p.Mark, told: p.Cursor, notified: p.Cursor, paged: wire.LastKey}); p.Resume != "" {

@@ -194,3 +194,41 @@ func (h *history) readWhole() {
 		}
 	})
 }
+
+// Few edits come between one device's brief connections, so its records are often the same ones under the next index.
+func TestDownloadsThatOutlastTheirIndexesAgreeWithAFilterOfTheWhole(t *testing.T) {
+	for seed := range uint64(*histories) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			h := &history{rig: newRig(t, machine.Config{PageBytes: 600}), Rand: rand.New(rand.NewPCG(seed, 84)), rules: allRules, crews: map[*device]string{}}
+			h.pool().Tuning = scope.Tuning{StepBytes: 40, AnswerBytes: 200, Items: 5, Events: 64}
+			edit := func(texts ...string) {
+				h.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 1, h.ops(1, h.head(), texts...))
+			}
+			for i := range 12 {
+				edit(fmt.Sprintf(`create jobs j%d {"assignee": %q}`, i, people[i%2]), fmt.Sprintf(`create readings r%d {"job_id": "j%[1]d"}`, i))
+			}
+			for range 12 {
+				d := h.device("ana", nil)
+				h.crews[d] = "none"
+				for range 3 + h.IntN(30) {
+					switch job := h.IntN(12); h.IntN(12) {
+					case 0:
+						edit(h.edit()...)
+					case 1, 2: // it comes and goes, or goes and comes, around a connection
+						edit(fmt.Sprintf(`update jobs j%d {"assignee": %q}`, job, people[1-job%2]))
+						d.take(d.pull().Frames, 1+h.IntN(6))
+						edit(fmt.Sprintf(`update jobs j%d {"assignee": %q}`, job, people[job%2]))
+					case 3, 4, 5:
+						edit(fmt.Sprintf(`update jobs j%d {"title": "%d"}`, job, h.Uint32()))
+					case 6, 7, 8:
+						h.Fold(depot)
+						h.pool().Forget(depot)
+					default:
+						d.take(d.pull().Frames, 1+h.IntN(6))
+					}
+				}
+				h.check(d)
+			}
+		})
+	}
+}

@@ -219,6 +219,7 @@ func (s *sender) nextErasures() (erasures []lens.Effect, last uint64, isAll bool
 
 // sendRound reports whether it has left every record right at the plan's position.
 func (s *sender) sendRound() (isDone bool) {
+	s.firstRound = cmp.Or(s.firstRound, s.position)
 	if s.round == 0 && s.isRoundSmall() { // it ends the download however busy the scope is, so it may exceed the answer's room
 		s.sendItems(s.changes)
 		return true
