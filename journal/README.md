@@ -388,3 +388,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Independent tests of imports](independent-tests-of-imports.md)
 - [Independent tests of merging](independent-tests-of-merging.md)
 - [Why a kept reference still fetches its file](kept-references.md)
+- [A staged space is always released promptly](a-stage-always-ends.md)

@@ -62,7 +62,7 @@ These come from the two tests. Later fixes were not checked against them.
 
 ## Designed, and not done
 
-- A restore should mark all of a space's erased records in one request, search once, and print its progress. It now repeats about 2,000 erasures a minute in a space of 50,000 records, just short of the bound in `lab/open/operators/one-erasure-keeps-a-restored-cluster-closed-for-minutes.mjs`. Its finder expected the same of `erase again` and `cluster abandon`, and that the latter could run out of time with the cluster open and records unerased. Neither was played.
+- A restore should mark all of a space's erased records in one request, search once, and print its progress. It now repeats about 2,000 erasures in ten seconds, in a space of 50,000 records. Its finder expected the same of `erase again` and `cluster abandon`, and that the latter could run out of time with the cluster open and records unerased. Neither was played.
 - The law in `internal/ops/backup/order_of_return_test.go` covers only queued moves, handovers and former holders. It lacks users with scopes, keeps, photos, HTTP edits that are sent again, the PostgreSQL source and reverts, and has not run on 1,000 histories.
 - Exports, reverts and the feed each follow moves in their own way, and one shared way is not built. `undo` still replays merged fields from `Record.Logged()`.
 - The check of a returning device's cursors should be measured with the storm benchmark on three nodes, against 9d77cfcd. [It first missed a device with a part of a space](bugs/device-with-a-part-loses-an-edit-to-old-disks.md).

@@ -1836,3 +1836,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An upsert leaves a value behind when two subjects take turns with one source](upsert-leaves-a-value-when-two-subjects-take-turns.md)
 - [A webhook is not told of an amendment in a quiet space](webhook-of-a-quiet-space-is-not-told-of-an-amendment.md)
 - [Idle spaces stalled every edit](idle-spaces-stall-every-edit.md)
+- [One token's late edits held another group's space](late-edits-hold-another-groups-space.md)

@@ -8,6 +8,8 @@
 
 **Fix.** They are erased in waves of 128, which share their searches. On a busy machine the finder's story then repeated 2,000 in a minute. A sliding window of 128 managed only 577, since each search then covered just the few that had begun since the last. A parent that is refused was already tried again once its children had gone.
 
-**Test.** `TestChildrenAreErasedAgainSideBySideAndThenTheirParent` in `internal/services/erasure`.
+**Second fix.** The searches were shared, but each request still waited for a turn of its own to finish the space, and a turn takes several commits even with nothing to do. Now all who are waiting when a turn begins share its result. The whole restore then took 10 s, on a busy machine.
+
+**Test.** `TestCallersShareTheFirstTurnThatBeginsAfterThemAndSucceeds` and `TestChildrenAreErasedAgainSideBySideAndThenTheirParent` in `internal/services/erasure`.
 
 **Cost.** The time still grows with the number of children: each is a request, and writes a note. One request for a whole space would remove that.

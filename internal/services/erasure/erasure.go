@@ -21,7 +21,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
@@ -61,7 +60,7 @@ type Config struct {
 // An Eraser begins erasures, and finishes those of the shards that its node leads. It is safe for concurrent use.
 type Eraser struct {
 	Config
-	turns sync.Map // a space -> nothing, while the node is cleaning it
+	turns turns
 }
 
 var finishMethod = lead.Method[string, progress]{Name: "finish erasures"}
@@ -247,21 +246,16 @@ func (e *Eraser) send(ctx context.Context, order *Order) (answer orderAnswer, er
 }
 
 // finish does all that is left to do in a space, and returns the others that have then marked something.
-func (e *Eraser) finish(ctx context.Context, shard uint32, name string) (marked []string, err error) {
-	for {
-		if _, isBusy := e.turns.LoadOrStore(name, nil); !isBusy {
-			break
-		} else if !pause.For(ctx, rest) {
-			return nil, ctx.Err()
-		}
-	}
-	defer e.turns.Delete(name)
-	s := &site{e, ctx, shard, name}
+func (e *Eraser) finish(ctx context.Context, shard uint32, name string) (marked []string, _ error) {
+	return e.turns.take(ctx, shard, name, (&site{e, ctx, shard, name}).finishDue)
+}
+
+func (s *site) finishDue() (marked []string, err error) {
 	// A shard that cannot be told must not keep the values in this one.
 	cleaning := s.clean()
 	marked, err = s.tellOthers()
 	err = cmp.Or(err, s.askSeats())
-	return marked, cmp.Or(cleaning, err, e.Files.Erase(ctx, shard, name))
+	return marked, cmp.Or(cleaning, err, s.Files.Erase(s.ctx, s.shard, s.name))
 }
 
 // Run finishes the erasures that have been left in the shards that this node leads, and erases fields there, until ctx ends.
