@@ -45,7 +45,7 @@ Nobody but their author has tested the fixes for those five bugs, or the one for
 
 ## Designed, and not done
 
-Fixes are designed, and untried, for [a sum's column that is added with its figures](bugs/source-doubles-a-sum-column-added-with-its-figures.md), [the stall after a rewrite](bugs/source-stalls-after-a-table-is-rewritten.md), [a child's row that stays](bugs/source-cannot-delete-a-child-without-more-grants.md) and [the conflicts after a refused row](bugs/one-refused-row-opens-conflicts-over-other-sums.md). None is designed for [a lowered sum during an upgrade](bugs/source-upgrade-lists-a-lowered-sum-as-restored.md).
+Fixes are designed, and untried, for [the stall after a rewrite](bugs/source-stalls-after-a-table-is-rewritten.md), [a child's row that stays](bugs/source-cannot-delete-a-child-without-more-grants.md) and [the conflicts after a refused row](bugs/one-refused-row-opens-conflicts-over-other-sums.md). None is designed for [a lowered sum during an upgrade](bugs/source-upgrade-lists-a-lowered-sum-as-restored.md).
 
 Two more open bugs have scripts, and no design:
 

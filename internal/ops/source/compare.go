@@ -21,6 +21,8 @@ type comparison struct {
 	// lines keep the rows that are in doubt. Only a comparison that ends a copy, or keeps all that differ, has any.
 	lines               []problem
 	endsACopy, keepsAll bool
+	// changed has the shadows that are to be saved with the leads.
+	changed shadows
 	// left has the tables that it has yet to read, and after says how far it has read the first. It has seen some ids of each.
 	left  mapping
 	after string
@@ -31,7 +33,7 @@ type comparison struct {
 
 func (r *session) newComparison(space string) *comparison {
 	collections := slices.DeleteFunc(slices.Clone(r.tables), func(t *table) bool { return t.shape.List != nil })
-	return &comparison{session: r, name: space, leads: leads{}, left: collections, seen: map[*table]map[string]bool{}, doubts: r.space(space).doubts}
+	return &comparison{session: r, name: space, leads: leads{}, changed: shadows{}, left: collections, seen: map[*table]map[string]bool{}, doubts: r.space(space).doubts}
 }
 
 // doubt has a space compared.
@@ -135,6 +137,7 @@ func (c *comparison) save(ctx context.Context) error {
 	writes := c.begin()
 	c.report(writes, waits)
 	c.keep(writes, c.name, c.lines)
+	c.saveChanged(writes)
 	if s := c.space(c.name); len(c.left) == 0 && s.IsInDoubt && s.doubts == c.doubts {
 		s.IsInDoubt = false
 		writes.saveSpaces([]string{c.name})
@@ -179,6 +182,9 @@ func (c *comparison) compareRecords(ctx context.Context, t *table, records []sho
 	for i, s := range records {
 		k, row := keys[i], rows[keys[i]]
 		_, isWaiting := waiting[k]
+		if c.endsACopy {
+			c.shareEmptySums(k, row, s)
+		}
 		switch hasNoRow := row.Values[lifeOf] == nil; {
 		case hasNoRow && c.endsACopy && !isWaiting && c.isNewToWriteBack(t):
 			c.lines = append(c.lines, t.lackOfRow(k))

@@ -99,6 +99,7 @@ func (r *session) copyTables(ctx context.Context) error {
 			return err
 		}
 	}
+	r.state.NewSums = nil
 	if err := r.compareAfterCopy(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
 	}

@@ -54,10 +54,10 @@ type change struct {
 	was values
 }
 
-func changeOf(t *table, id string, before, after values) *change {
-	c := &change{was: replaced(before, after)}
+func changeOf(t *table, id string, before values, row *shadow) *change {
+	c := &change{was: replaced(before, row.Values)}
 	if len(c.was) > 0 {
-		for _, op := range opsFor(t, id, before, after, c.was) {
+		for _, op := range opsFor(t, id, before, row, c.was) {
 			c.ops = append(c.ops, encode(op))
 		}
 	}
@@ -152,8 +152,8 @@ func (p *planning) steps() (steps []step, level []key) {
 	}
 	onAllCores(len(p.touched), func(i int) {
 		row := &p.touched[i]
-		if after := p.shadows[row.key].Values; row.table.parent == nil && after[lifeOf] == live {
-			row.change = changeOf(row.table, row.id, p.before[row.key], after)
+		if shadow := p.shadows[row.key]; row.table.parent == nil && shadow.Values[lifeOf] == live {
+			row.change = changeOf(row.table, row.id, p.before[row.key], shadow)
 		}
 	})
 	for i := range p.touched {
@@ -192,6 +192,7 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 		s := p.shadows[p.touched[i].key]
 		before[i], p.touched[i].wasHeld = s.known(), len(s.Held)+len(s.Unreadable)+len(s.Deferred) > 0
 		s.Held = nil
+		s.updateUnshared(p.touched[i].table, before[i], p.state.NewSums)
 	})
 	for i := range p.touched {
 		p.before[p.touched[i].key] = before[i]
@@ -339,7 +340,7 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 	}
 	c := row.change
 	if c == nil {
-		c = changeOf(t, row.id, before, after)
+		c = changeOf(t, row.id, before, shadow)
 	}
 	if len(c.was) == 0 {
 		return nil, nil
@@ -365,7 +366,8 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 
 // opsFor returns the ops that take a record from some values to others, which replace those in was.
 // An update may set nothing, since each move has an edit before it.
-func opsFor(t *table, id string, before, after, was values) []lens.NamedOp {
+func opsFor(t *table, id string, before values, row *shadow, was values) []lens.NamedOp {
+	after := row.Values
 	op := lens.NamedOp{Op: lens.Update.String(), Collection: t.shape.Name, ID: id, Set: map[string]any{}, Base: map[string]any{}}
 	for _, c := range t.used {
 		_, isChanged := was[c.path]
@@ -373,7 +375,7 @@ func opsFor(t *table, id string, before, after, was values) []lens.NamedOp {
 		case c.path == "":
 		case after[lifeOf] != live:
 			op.Base[c.path] = before[c.path]
-		case before[lifeOf] != live:
+		case before[lifeOf] != live, isChanged && row.givesFirstFigure(c.path, before):
 			op.Set[c.path] = after[c.path]
 		case isChanged:
 			op.Set[c.path], op.Base[c.path] = after[c.path], before[c.path]

@@ -328,6 +328,7 @@ func (w *write) shadowAfter(nextBatch int64) *shadow {
 		v, isWritten := w.values[c.path]
 		if isWritten && w.table.isSum(c.path) {
 			s.noteDirection(c.path, w.shadow.Values[c.path], v)
+			s.share(func(path string) bool { return path == c.path })
 		}
 		if text := w.texts[c.name]; isWritten && text != nil {
 			if made, err := c.read(*text, w.zone); err == nil && !c.isSame(v, made, w.zone) {

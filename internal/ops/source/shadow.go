@@ -54,6 +54,8 @@ type shadow struct {
 	ArrivedIn uint64 `json:"arrivedIn,omitempty"`
 	// Falls has the sums that write-back lowered when it last changed them.
 	Falls map[string]bool `json:"falls,omitempty"`
+	// Unshared has the sums whose columns are newer than the record's figure, until either side has taken a figure from the other.
+	Unshared []string `json:"unshared,omitempty"`
 	// Removed has every column of a row that write-back has deleted, so that it can be put back whole.
 	Removed map[string]*string `json:"removed,omitempty"`
 

@@ -218,6 +218,7 @@ func (r *session) prepare(ctx context.Context) error {
 		return refuse("no column gives %s any more. If the column was renamed, name it with --column. Otherwise start once with --copy-again", gone)
 	}
 	if r.state.Confirmed == 0 || r.tables.signature() != r.state.Signature {
+		r.noteNewSums()
 		r.state.Fields, r.state.IsCopied = r.tables.fields(), false
 	}
 	if r.state.Confirmed == 0 {

@@ -87,6 +87,8 @@ type state struct {
 	Signature string   `json:"signature"`
 	Fields    []string `json:"fields"`
 	IsCopied  bool     `json:"isCopied"`
+	// NewSums has the paths of the sums that have got a column, until a copy has noted that in each shadow.
+	NewSums []string `json:"newSums,omitempty"`
 	// Marks has, by collection, how each table stood at that copy.
 	Marks map[string]mark `json:"marks,omitempty"`
 	// WrittenBack has the collections that were written back at that copy.

@@ -1,0 +1,73 @@
+package source_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+// withoutMinutes has a source copy the tables while they have no column for the sum, and a device book 90 minutes on j1, j2 and j3.
+func withoutMinutes(t *testing.T) *world {
+	w := newWorld(t)
+	w.sql("ALTER TABLE wo DROP minutes")
+	s := w.source()
+	s.WriteBack = slices.DeleteFunc(s.WriteBack, func(name string) bool { return name == "minutes" })
+	stop := w.follow(s)
+	w.hears("following")
+	for _, id := range []string{"j1", "j2", "j3"} {
+		w.books(id, 90)
+	}
+	stop()
+	return w
+}
+
+func (w *world) books(id string, minutes float64) {
+	d := w.device(1)
+	must.Get(d.Space("d1:a").Increment("jobs", id, "minutes", minutes))
+	w.sync(d)
+}
+
+func TestTheFiguresOfASumsNewColumnAreNoDifferences(t *testing.T) {
+	w := withoutMinutes(t)
+	w.sql("ALTER TABLE wo ADD minutes int; UPDATE wo SET minutes = CASE id WHEN 'j1' THEN 90 WHEN 'j2' THEN 80 WHEN 'j4' THEN 7 END")
+	stop := w.start()
+	const minutes = "SELECT string_agg(minutes::text, ' ' ORDER BY id) FROM wo"
+	w.selects("90 80 90 7", minutes)
+	if w.hasConflicts(1); w.conflicts()[0].ID != "j2" {
+		t.Errorf("the conflict is over %s, whose figure was not replaced", w.conflicts()[0].ID)
+	}
+
+	t.Log("later changes add up")
+	stop()
+	w.sql("UPDATE wo SET minutes = 0")
+	w.start()()
+	for _, id := range []string{"j1", "j2", "j3", "j4"} {
+		w.books(id, 1)
+	}
+	w.sql("UPDATE wo SET minutes = minutes + 5")
+	w.start()
+	w.selects("6 6 6 6", minutes)
+	w.hasConflicts(1)
+}
+
+func TestASumsNewColumnMayBeFilledAfterItsCopy(t *testing.T) {
+	for _, definition := range []string{"int", "int NOT NULL DEFAULT 0"} {
+		t.Run(definition, func(t *testing.T) {
+			w := withoutMinutes(t)
+			w.sql("ALTER TABLE wo ADD minutes %s; UPDATE wo SET title = 'Copied'", definition)
+			s := w.source()
+			s.WriteBack = nil
+			w.follow(s)
+			w.shows("d1:a", "jobs", "j4", fields{"title": "Copied"})
+			w.sql("UPDATE wo SET title = 'Streamed'")
+			w.shows("d1:a", "jobs", "j4", fields{"title": "Streamed"})
+
+			w.books("j4", 30) // its record had no figure that the column could lack
+			w.sql("UPDATE wo SET title = 'Filled', minutes = CASE id WHEN 'j4' THEN 5 ELSE 90 END")
+			w.shows("d1:a", "jobs", "j1", fields{"title": "Filled", "minutes": 90})
+			w.shows("d1:a", "jobs", "j4", fields{"title": "Filled", "minutes": 35})
+			w.hasConflicts(0)
+		})
+	}
+}
