@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -43,4 +46,34 @@ func TestARecountReplacesASum(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARecountOfAHiddenSumIsAConflict(t *testing.T) {
+	t.Parallel()
+	d := depotWith(t, `{version: 1, scopes: [{collection: jobs, match: all}], hide: [{collection: jobs, fields: [minutes], unless: 'auth.sub != "ana"'}]}`)
+	office, all := d.user("office", crewA)
+	for _, id := range []string{"hidden", "added to"} {
+		must.Get(all.Create(jobs, id, fields{"minutes": 900}))
+	}
+	must.Get(all.Create(jobs, "unset", nil))
+	d.sync(office)
+	storage := client.NewMemory()
+	ana, hers := d.open(d.configFor(auth.Grant{Subject: "ana", WritePart: []string{crewA}}, storage, crewA))
+	d.sync(ana)
+	must.Get(hers.Increment(jobs, "added to", "minutes", 1))
+	for _, id := range []string{"hidden", "added to", "unset"} {
+		must.Get(hers.Recount(jobs, id, "minutes", 5))
+	}
+	must.Do(t, ana.Close())
+
+	promoted, _ := d.open(d.configFor(auth.Grant{Subject: "ana", Write: []string{crewA}}, storage, crewA))
+	d.sync(promoted, office)
+	var got []string
+	for _, c := range office.Conflicts() {
+		got = append(got, c.ID)
+	}
+	if slices.Sort(got); !slices.Equal(got, []string{"added to", "hidden"}) || len(promoted.Rejected()) > 0 {
+		t.Errorf("the conflicts are over %q, and %d edits are rejected", got, len(promoted.Rejected()))
+	}
+	d.holds(all, jobs, "hidden", fields{"minutes": 5})
 }

@@ -2,8 +2,13 @@
 
 **Who found it.** An independent test of the fixes to merging, by a model. Release 0.4 has it too.
 
-**How it showed.** The rules hid a sum of 900 from Ana. Offline, she recounted it to 5, and then got a token that may see it. Her recount replaced the 900, and nobody was told. The script is `lab/open/merging/a-recount-overwrites-a-hidden-sum-with-no-conflict.mjs`.
+**How it showed.** The rules hid a sum of 900 from Ana. Offline, she recounted it to 5, and then got a token that may see it. Her recount replaced the 900, and nobody was told.
 
-**The cause.** `mayHaveBeenHidden` in `internal/shard/decide/sight.go` passes a write with no base. A recount has none, so the server cannot tell whether the sum was hidden. No fix has tested that reading.
+**The cause.** A cursor covers no hidden field, but the server can tell that a field was hidden only from a write's base, which is then empty. A recount has no base.
 
-**It is open.** No fix was attempted. The finder proposed to treat the sum as possibly hidden if the writer holds only a part of the space. But to assume that it was hidden would give every supervisor's recount a conflict, and a base would make the recount a difference. The proposed design is a new flag on the write that carries the figure on show, in both clients and behind a gate.
+**The fix.** Both clients give a write with no base the zero cursor for its slot, if the record's copy has no cell that it would replace. That is true whether the field was hidden or had never been written, so the client need not know which. It also covers the delete of a part. Pending writes do not count, or an increment before the recount would hide the gap.
+The finder had proposed to assume that the sum was hidden, which would give every supervisor's recount a conflict, or else a new flag behind a gate. Neither is needed, since every server from release 0.2 on obeys such an exception.
+
+**The tests** are `TestARecountOfAHiddenSumIsAConflict` and `js/client/test/hidden-sums.test.ts`.
+
+**The cost** is a few bytes in such an op. A hidden null that somebody wrote is a conflict too. A client of 0.4 still has the bug, since its op does not say what was on show.
