@@ -36,4 +36,4 @@ The amendment of an entity still waits for the search, which grows with a shard'
 ## What remains
 
 The search and the amendment are two steps. A write between them is listed afterwards, and the command fails as it did.
-An offline device can write to the former entity after the amendment. That entity then shows under its former id, with the value, and `migrate review` lists the edit as late.
+An offline device can write to the former entity after the amendment. In release 0.4 that entity then showed under its former id, with the value. [Such an edit is now rejected](bugs/an-offline-write-stays-on-a-replaced-entity.md).

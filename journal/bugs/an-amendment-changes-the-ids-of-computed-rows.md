@@ -2,8 +2,16 @@
 
 **Who found it.** An independent test of the later fixes to merging, by a model. Release 0.4 has it too.
 
-**How it showed.** A `convert` made rows of a map with the wrong divisor. Ana filed a sample that referred to one of them. The amendment gave every row another id, so the sample referred to nothing, and nobody was told. That happens even with `key`, and breaks P10. The script is `lab/open/merging/a-reference-to-a-computed-row-dangles-after-an-amendment.mjs`.
+**How it showed.** A `convert` made rows of a map with the wrong divisor. Ana filed a sample that referred to one of them. The amendment gave every row another id, so the sample referred to nothing, and nobody was told. That happens even with `key`, and breaks P10.
 
-**The cause.** A computed item's id is a hash of its content, which the amendment changes. The script shows the change of ids. The test did not name the function.
+**The cause.** A computed item's id is a hash of its content, which the amendment changes.
 
-**It is open.** No attempt at a fix is recorded. The finder proposed either to derive the id from the key, or to list the affected records at the amendment.
+**The fix** is in `internal/services/check/computed_rows.go`. The search that [comes before an amendment](../refusing-amendments.md) now also runs if a wrong `convert` or formula makes the items of some rows. It finds each stored text that is the id of such a row, and that the amendment would leave naming nothing. The amendment is then refused unless it is forced, and lists both the row and the record that names it.
+
+We weighed deriving the id from the row's `key`. That would change the id of every such row at the upgrade, and so break all the references that an amendment breaks only some of. It would also need both clients to agree with servers of either release.
+
+**The tests** are the three about rows in `lab/bugs/amendments.test.js`.
+
+**The cost.** Such an amendment first reads every record, as one that touches entities does. If somebody has written the computed array, each named row of it is listed, even one whose id will stay.
+
+**What remains.** The references are listed, and not repaired. The search does not see one that is in a device's queue, or in another space. An old app's change to the source value changes the row's id too.

@@ -2,8 +2,14 @@
 
 **Who found it.** An independent test of the later fixes to merging, by a model. Release 0.4 has it too.
 
-**How it showed.** A wrong lens negated a set that had 5 and -5. Ana removed the member that was really 5. After the amendment -5 was gone instead, with no conflict. That breaks P10. The script is `lab/open/merging/an-amendment-misses-a-set-whose-wrong-view-has-the-same-members.mjs`.
+**How it showed.** A wrong lens negated a set that had 5 and -5. Ana removed the member that was really 5. After the amendment -5 was gone instead, with no conflict. That breaks P10.
 
-**The cause.** Her base has only members that the set really has. So `isFamiliar` in `model/resolve/corrected.go` takes it for a right base, and the write is not [corrected](../correcting-a-misled-write.md). No fix has tested that reading.
+**The cause.** Her base has only members that the set really has. So `isFamiliar` in `model/resolve/corrected.go` took it for a right base, and the write was not [corrected](../correcting-a-misled-write.md).
 
-**It is open.** No attempt at a fix is recorded. One would need the revision that the device had. Another test noted a related lead: `isFamiliar` ignores order, so a text whose lens only reorders or drops words is never corrected.
+**The fix.** A familiar base is now looked for in the field's past like any other, if it is not the present value, and a former lens shows a member that it removes as another value. The write is then corrected, or is a conflict if the members cannot be paired, as here.
+A lens that only filters or sorts is treated as before. So is an op whose cursor has reached an edit from after the amendment, or every racing removal on such a field would read its history for ever.
+
+**The test** is `TestARemovalOfAMemberThatOnlyLooksFamiliarIsPlacedOrTold`.
+
+**The cost.** A racing removal from an amended array looks up the log's entry at its cursor, once for each cursor of a push.
+A wrong lens that showed exactly what the right one does, as by negating and sorting, is still not noticed. Nor is a text whose lens only reorders or drops words.

@@ -93,6 +93,30 @@ func RowID(record, id string) string {
 	return id
 }
 
+// SplitRowID undoes [RowID] for an id that is local to its record.
+func SplitRowID(row string) (record, id string) {
+	at := max(strings.LastIndex(row, localMark), 0)
+	return row[:at], row[at:]
+}
+
+// ContentRowIDsIn returns the texts in a value that may be the ids of rows which were made from their items' content.
+func ContentRowIDsIn(r value.Raw) (ids []string) {
+	switch tag := r.Tag(); {
+	case !strings.Contains(string(r), contentMark):
+	case tag == value.TagArray || tag == value.TagObject:
+		for name, part := range r.Items {
+			if name != IDKey {
+				ids = append(ids, ContentRowIDsIn(part)...)
+			}
+		}
+	default:
+		if record, id := SplitRowID(r.Text()); record != "" && IsFromContent(id) {
+			ids = append(ids, r.Text())
+		}
+	}
+	return ids
+}
+
 // Rehome returns the id that an item has once it has moved from one record to another. Its [RowID] stays the same.
 func Rehome(id, from, to string) string {
 	id = RowID(from, id)

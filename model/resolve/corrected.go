@@ -59,14 +59,7 @@ func (f *compiledField) uncorrected(w *lens.Write, isBaseFound bool) placing {
 
 // mispairs reports whether a former lens shows an item of the right base as another than the one that a transplant takes it for.
 func (s *step) mispairs(f *compiledField, w *lens.Write, right value.Raw) bool {
-	blank := f.fold(nil)
-	viewsThrough := func(source int, v any) []value.Raw {
-		form := f.fold([]lens.Cell{{Set: lens.Set{Slot: w.Slot, Value: encode(v)}}})[source]
-		if form.Untranslated || encode(form.Value) == encode(blank[source].Value) {
-			return nil // the value has not reached that form
-		}
-		return s.formerViews(w.Slot, []lens.Cell{{Set: lens.Set{Slot: f.id(source), Value: encode(form.Value)}}})
-	}
+	viewsThrough := s.mistranslator(f, w.Slot)
 	var sources []int // the forms beyond an amended lens
 	for i := range f.slots {
 		if slices.ContainsFunc(viewsThrough(i, right.Decode()), func(view value.Raw) bool { return view != right }) {
@@ -81,6 +74,18 @@ func (s *step) mispairs(f *compiledField, w *lens.Write, right value.Raw) bool {
 		}
 		return views
 	})
+}
+
+// mistranslator returns a function that gives what former lenses show in a slot, if the present ones show a value that has come from a source.
+func (s *step) mistranslator(f *compiledField, slot schema.Slot) func(source int, v any) []value.Raw {
+	blank := f.fold(nil)
+	return func(source int, v any) []value.Raw {
+		form := f.fold([]lens.Cell{{Set: lens.Set{Slot: slot, Value: encode(v)}}})[source]
+		if form.Untranslated || encode(form.Value) == encode(blank[source].Value) {
+			return nil // the value has not reached that form
+		}
+		return s.formerViews(slot, []lens.Cell{{Set: lens.Set{Slot: f.id(source), Value: encode(form.Value)}}})
+	}
 }
 
 // selectsOthers reports whether a write's base and the right one each have a value of their own that another form has unchanged. The
@@ -135,9 +140,47 @@ func (f *compiledField) hasPieces(slot schema.Slot) bool {
 // rightBase returns what the present lenses show in the state of the field on which a write was made.
 func (s *step) rightBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound bool) {
 	base, own := w.Base.Apply(w.Value), f.index(w.Slot)
-	if f.count(s.claims.cells) == 0 || s.isFamiliar(f, own, base.Decode()) {
+	if f.count(s.claims.cells) == 0 {
 		return base, true
 	}
+	isFamiliar := s.isFamiliar(f, own, base.Decode())
+	if isFamiliar && !s.mayRemoveNamesake(f, w) {
+		return base, true
+	} else if right, isFound := s.findBase(f, w); isFound {
+		return right, true
+	}
+	return base, isFamiliar
+}
+
+// mayRemoveNamesake reports whether a write removes a value that only looks familiar. A lens that negates shows 5 as -5, which the array may have too.
+func (s *step) mayRemoveNamesake(f *compiledField, w *lens.Write) bool {
+	base, own := w.Base.Apply(w.Value), f.index(w.Slot)
+	shown, _ := base.Decode().([]any)
+	if len(shown) == 0 || f.items != nil && f.items.Has(f.slots[own]) || base == encode(f.fold(s.claims.cells)[own].Value) {
+		return false
+	} else if d := s.decision; d != nil && d.edit.SeenRevision != nil && !s.IsAmended(w.Slot, d.edit.SeenRevision(d.op)) {
+		return false
+	}
+	saved, _ := w.Value.Decode().([]any)
+	viewsThrough := s.mistranslator(f, w.Slot)
+	for i, at := range threeway.Pair(shown, saved) {
+		alone := shown[i : i+1]
+		isOther := func(view value.Raw) bool {
+			members, _ := view.Decode().([]any)
+			return len(members) > 0 && view != encode(alone)
+		}
+		for source := 0; at < 0 && source < len(f.slots); source++ {
+			if slices.ContainsFunc(viewsThrough(source, alone), isOther) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findBase is [step.rightBase] by a search of the field's past.
+func (s *step) findBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound bool) {
+	base, own := w.Base.Apply(w.Value), f.index(w.Slot)
 	rightIn := func(cells []lens.Cell) value.Raw { return encode(f.fold(cells)[own].Value) }
 	wasShownBy := func(cells []lens.Cell) bool { return slices.Contains(s.formerViews(w.Slot, cells), base) }
 	if s.repair != nil {

@@ -252,3 +252,24 @@ func TestARemovalThatCannotBePlacedIsAConflictEvenIfItsFigureIsThere(t *testing.
 		t.Errorf("the figures are %v, with no conflict", doc["x"])
 	}
 }
+
+// The wrong lens shows 5 and -5 as each other. Ana removes the first member on show, which is really 5.
+func TestARemovalOfAMemberThatOnlyLooksFamiliarIsPlacedOrTold(t *testing.T) {
+	const negated = `{convert: c.cm, to: {m: {type: array, of: number}}, up: 'cm.map(x, BY == 100.0 ? x : -x)', down: 'm.map(x, BY == 100.0 ? x : -x)'}`
+	for _, colleagues := range [][]any{nil, {5, -5, 0}} {
+		start := func() *misreading {
+			m := newMisreading(`{create: c, fields: {cm: {type: array, of: number, merge: set}}}`, negated, values{"cm": []any{5, -5}})
+			if bo := m.NewDevice("bo"); colleagues != nil {
+				must.Get(bo.Edit(1, update("c", "r", values{"cm": colleagues}), false))
+				bo.Sync()
+			}
+			must.Get(m.ana.Edit(2, update("c", "r", values{"m": []any{5}}), false))
+			return m
+		}
+		eachOrder(t, start, 1, func(t *testing.T, m *misreading) {
+			if doc, _ := m.Public.Get(1, "c", "r"); slices.Contains(doc["cm"].([]any), any(5.0)) && len(m.conflicts()) == 0 {
+				t.Errorf("the set is %v, with no conflict", doc["cm"])
+			}
+		})
+	}
+}

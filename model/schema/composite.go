@@ -27,6 +27,23 @@ func (v *Version) IsEntity(slot Slot) bool {
 	return table != nil && table.Source != nil && table.Source.Kind == Entity
 }
 
+// An EntityReference is a slot of a table that holds the id of one of some entities.
+type EntityReference struct{ Table, Slot, Entities Slot }
+
+// ReferencesToEntities returns those of every version.
+func (c *Catalog) ReferencesToEntities() (all []EntityReference) {
+	for _, v := range c.Versions() {
+		for _, table := range v.Tables {
+			for _, ref := range table.Refs {
+				if r := (EntityReference{table.Slot, ref.Slot, ref.Table}); v.IsEntity(ref.Table) && !slices.Contains(all, r) {
+					all = append(all, r)
+				}
+			}
+		}
+	}
+	return all
+}
+
 // SourceKind says how a table gives records to a composite.
 type SourceKind string
 

@@ -24,7 +24,7 @@ const maxStrandedNamed = 20
 
 const howToForce = "To amend all the same, pass --force (over HTTP, force)"
 
-// forecastOf returns the search that must come before a command that amends a version, or nil if that touches no entity.
+// forecastOf returns the search that must come before a command that amends a version, or nil if that can strand nothing.
 func (s *Server) forecastOf(ctx context.Context, version uint32, amend command) (*check.Forecast, error) {
 	catalog, err := s.freshCatalog(ctx)
 	if err != nil {
@@ -69,10 +69,10 @@ func (s *Server) withdrawBeforeSearch(c *call, version uint32, rollBack command)
 func (s *Server) refuseStranding(ctx context.Context, forecast check.Forecast, outcome string) error {
 	stranded, err := s.findStranded(ctx, forecast)
 	if len(stranded) > 0 {
-		return model.Refused.With("%s, since that would not repair what people wrote to these entities: %s. "+
+		return model.Refused.With("%s, since that would not repair what people wrote to these records: %s. "+
 			"Note their values, to enter them again. %s, which lists them all", outcome, nameStranded(stranded), howToForce)
 	} else if err != nil {
-		return model.Refused.With("%s, since it could not be checked that every entity would be repaired: %v. %s", outcome, err, howToForce)
+		return model.Refused.With("%s, since it could not be checked that every record would be repaired: %v. %s", outcome, err, howToForce)
 	}
 	return nil
 }

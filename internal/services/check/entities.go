@@ -11,26 +11,10 @@ import (
 // An entity's id is made from its key. If a wrong function gave that, an amendment makes records refer to another entity, and what
 // people wrote to the first one stays there.
 
-// A reference is a slot that holds the id of an entity.
-type reference struct{ table, slot, entities schema.Slot }
-
-func referencesToEntities(catalog *schema.Catalog) (all []reference) {
-	for _, v := range catalog.Versions() {
-		for _, table := range v.Tables {
-			for _, ref := range table.Refs {
-				if r := (reference{table.Slot, ref.Slot, ref.Table}); v.IsEntity(ref.Table) && !slices.Contains(all, r) {
-					all = append(all, r)
-				}
-			}
-		}
-	}
-	return all
-}
-
 // isSpoiled reports whether a wrong function may have given a reference its value.
-func (in *incident) isSpoiled(r reference) bool {
-	sources, _ := in.t.Sources(in.t.Slot(r.slot))
-	return slices.ContainsFunc(append(sources, in.t.Slot(r.slot)), func(s *lens.Slot) bool {
+func (in *incident) isSpoiled(r schema.EntityReference) bool {
+	sources, _ := in.t.Sources(in.t.Slot(r.Slot))
+	return slices.ContainsFunc(append(sources, in.t.Slot(r.Slot)), func(s *lens.Slot) bool {
 		return slices.ContainsFunc(in.wrong, func(f function) bool { return slices.Contains(s.Field(), in.t.Slot(f.slots[0])) })
 	})
 }
@@ -38,15 +22,15 @@ func (in *incident) isSpoiled(r reference) bool {
 // strandedBy returns the entities that somebody has written to, and to which a record referred only because of a wrong function.
 func (in *incident) strandedBy(v *space.View, key lens.Key) (stranded []lens.Key) {
 	for _, r := range in.misdirected {
-		if r.table != key.Table || !v.Record(key.Table, key.ID).Exists() {
+		if r.Table != key.Table || !v.Record(key.Table, key.ID).Exists() {
 			continue
 		}
 		target := func(t *lens.Translator) lens.Key {
-			id, _ := t.Values(key.ID, v.Record(key.Table, key.ID), v, []schema.Slot{r.slot})[0].(string)
-			return lens.Key{Table: r.entities, ID: id}
+			id, _ := t.Values(key.ID, v.Record(key.Table, key.ID), v, []schema.Slot{r.Slot})[0].(string)
+			return lens.Key{Table: r.Entities, ID: id}
 		}
 		for _, amendment := range in.amendments {
-			if then := in.t.At(amendment - 1); then.Slot(r.slot) == nil {
+			if then := in.t.At(amendment - 1); then.Slot(r.Slot) == nil {
 				continue
 			} else if former := target(then); former.ID != "" && former != target(in.t) && v.Record(former.Table, former.ID).Exists() {
 				stranded = append(stranded, former)
@@ -58,8 +42,8 @@ func (in *incident) strandedBy(v *space.View, key lens.Key) (stranded []lens.Key
 
 // namesFormerEntity reports whether an op may name an entity by the id that a wrong function gave it.
 func (in *incident) namesFormerEntity(op *lens.Op) bool {
-	return slices.ContainsFunc(in.misdirected, func(wrong reference) bool {
-		isWritten := func(r reference) bool { return r.entities == wrong.entities && op.Find(r.slot) != nil }
-		return wrong.entities == op.Table || slices.ContainsFunc(in.references, isWritten)
+	return slices.ContainsFunc(in.misdirected, func(wrong schema.EntityReference) bool {
+		isWritten := func(r schema.EntityReference) bool { return r.Entities == wrong.Entities && op.Find(r.Slot) != nil }
+		return wrong.Entities == op.Table || slices.ContainsFunc(in.references, isWritten)
 	})
 }

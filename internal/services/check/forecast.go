@@ -17,16 +17,16 @@ type Forecast struct {
 	Inquiry
 }
 
-// MayStrand reports whether the amendment touches any entity. If not, no record need be read.
+// MayStrand reports whether the amendment touches any entity, or the ids of any rows. If not, no record need be read.
 func (f Forecast) MayStrand() (bool, error) {
 	in, err := f.incident()
 	if err != nil {
 		return false, err
 	}
-	return len(in.misdirected)+len(in.spoiledEntities()) > 0, nil
+	return len(in.misdirected)+len(in.computedRows)+len(in.spoiledEntities()) > 0, nil
 }
 
-// Stranded lists the entities, and the entries of their lists, that [Unrepaired] would list once an amendment had been made.
+// Stranded lists the entities, the entries of their lists, and the named rows that [Unrepaired] would list once an amendment had been made.
 var Stranded = query.Read[Forecast, Listed]{Name: "stranded", Run: func(r *space.Reader, f Forecast) (Listed, error) {
 	in, err := f.incident()
 	if err != nil {
@@ -40,7 +40,9 @@ func (f Forecast) incident() (incident, error) {
 	if err != nil {
 		return incident{}, err
 	}
-	return incidentOf(t, f.Version), nil
+	in := incidentOf(t, f.Version)
+	in.isForecast = true
+	return in, nil
 }
 
 // spoiledEntities returns those of the spoiled tables whose records a move may copy.

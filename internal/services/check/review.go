@@ -67,7 +67,11 @@ type incident struct {
 	// amendments are the revisions of all of the version's.
 	amendments []uint64
 	// references are all those to entities, and misdirected those that depend on a wrong function.
-	references, misdirected []reference
+	references, misdirected []schema.EntityReference
+	// computedRows are the sources of rows whose ids depend on a wrong function.
+	computedRows []*schema.Table
+	// isForecast says that the last amendment is only proposed, so no record has been repaired for it.
+	isForecast bool
 }
 
 // A function is a lens or a formula, as far as a review needs to know it.
@@ -76,6 +80,8 @@ type function struct {
 	slots  []schema.Slot // those to which it gives values
 	// A condition says which records a version shows. If it narrows, those are the versions that lack it.
 	condition, narrows bool
+	// makesItems says that any items in its result get their ids from their content.
+	makesItems bool
 }
 
 func functionsOf(v *schema.Version) (all []function) {
@@ -84,13 +90,13 @@ func functionsOf(v *schema.Version) (all []function) {
 		return string(text)
 	}
 	for _, l := range v.Lenses {
-		all = append(all, function{source: source(l), slots: l.Introduces})
+		all = append(all, function{source: source(l), slots: l.Introduces, makesItems: l.Kind == schema.Convert})
 	}
 	for _, f := range v.Formulas {
 		selects := slices.ContainsFunc(v.Tables, func(t schema.Table) bool {
 			return slices.ContainsFunc(t.Where, func(c schema.Condition) bool { return c.Slot == f.Slot })
 		})
-		all = append(all, function{source(f), []schema.Slot{f.Slot}, selects, slices.Contains(v.Narrows, f.Slot)})
+		all = append(all, function{source(f), []schema.Slot{f.Slot}, selects, slices.Contains(v.Narrows, f.Slot), true})
 	}
 	return all
 }
@@ -130,8 +136,8 @@ func incidentOf(t *lens.Translator, version uint32) incident {
 		in.spoiled = append(in.spoiled, f.slots[0])
 	}
 	in.spoiled = resolve.WithDependents(t, in.spoiled)
-	in.references = referencesToEntities(catalog)
-	in.misdirected = slices.DeleteFunc(slices.Clone(in.references), func(r reference) bool { return !in.isSpoiled(r) })
+	in.references, in.computedRows = catalog.ReferencesToEntities(), in.findComputedRows()
+	in.misdirected = slices.DeleteFunc(slices.Clone(in.references), func(r schema.EntityReference) bool { return !in.isSpoiled(r) })
 	return in
 }
 

@@ -30,7 +30,11 @@ type Listed struct {
 
 func (page *Listed) add(v *space.View, key lens.Key) {
 	collection := v.Translator().Catalog().Version(key.Table.Version()).TableBySlot(key.Table).Collection()
-	if record := (model.Unrepaired{Space: v.Name(), Collection: collection, ID: strings.Clone(key.ID)}); !slices.Contains(page.Records, record) {
+	page.addOnce(model.Unrepaired{Space: v.Name(), Collection: collection, ID: strings.Clone(key.ID)})
+}
+
+func (page *Listed) addOnce(record model.Unrepaired) {
+	if !slices.Contains(page.Records, record) {
 		page.Records = append(page.Records, record)
 	}
 }
@@ -38,6 +42,7 @@ func (page *Listed) add(v *space.View, key lens.Key) {
 // Unrepaired lists the records with a write that was decided with a wrong lens of a version, and that has since left the record's
 // history. No clock can rule that out, since a busy space drops its histories early. It also lists those in which a revert may have
 // worked out a write with such a lens, and the entities that an amendment has parted from their records, which another page may repeat.
+// So it does the rows that have lost their ids, each with the record that names it.
 // [Review] says which lenses are wrong.
 var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *space.Reader, q Inquiry) (Listed, error) {
 	in := incidentOf(r.Translator(), q.Version)
@@ -53,7 +58,7 @@ func (in *incident) spoiledTables() (tables []schema.Slot) {
 
 // unrepaired lists the page after a place. It has the stranded entities, and those records of some tables that cannot be merged again.
 func (in *incident) unrepaired(r *space.Reader, tables []schema.Slot, from Place) (page Listed) {
-	if len(tables)+len(in.misdirected) == 0 {
+	if len(tables)+len(in.misdirected)+len(in.computedRows) == 0 {
 		return page
 	}
 	deadline := time.Now().Add(maxSweep)
@@ -71,6 +76,10 @@ func (in *incident) unrepaired(r *space.Reader, tables []schema.Slot, from Place
 			}
 			for _, entity := range in.strandedBy(v, key) {
 				page.add(v, entity)
+			}
+			for _, row := range in.lostRowsOf(v, key) {
+				page.add(v, key)
+				page.addOnce(row)
 			}
 			if len(page.Records) >= maxUnrepaired || time.Now().After(deadline) {
 				page.Next = &Place{Shard: from.Shard, Space: name, Table: key.Table, ID: strings.Clone(key.ID)}

@@ -50,6 +50,7 @@ type work struct {
 	// historyFloor is what [work.expired] returns, once that has been asked.
 	historyFloor *uint64
 	spare        *spare
+	amendments   amendmentMemo
 
 	// These are about the run that is being decided.
 	run   *Run

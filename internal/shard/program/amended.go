@@ -45,10 +45,8 @@ func (l *lowering) isAmended() bool { return l.View.Facts().Resolver.LastAmendme
 
 // revisionAt returns the oldest revision through which a read with a cursor can have been made, or 0 if the log cannot tell.
 func (l *lowering) revisionAt(cursor lens.Cursor) uint64 {
-	if cursor.Epoch == l.Stamp.Epoch && cursor.Position > l.View.Floor() && l.View.Name() == l.Origin {
-		for change := range l.View.Log(cursor.Position - 1) {
-			return change.Revision
-		}
+	if l.View.Name() != l.Origin {
+		return 0
 	}
-	return 0
+	return l.View.RevisionAt(cursor, l.Stamp.Epoch)
 }

@@ -1,0 +1,91 @@
+package decide
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// An entity's id is made from its key, so an amendment can make records refer to another one. What an offline device has written to the
+// first would then be where nobody looks. It cannot follow, since the amendment may have split that entity, or joined it with others.
+// So the edit is rejected, and its author can enter it again, or retry it as it is.
+
+// A formerEntities names the entities of a table that records have left through the amendments after a revision.
+type formerEntities struct {
+	table schema.Slot
+	after uint64
+}
+
+// An amendmentMemo is what a work has found out about the amendments that its edits may have missed.
+type amendmentMemo struct {
+	// revision is that of cursor, which a backlog's edits mostly share.
+	cursor   lens.Cursor
+	revision uint64
+	replaced map[formerEntities]map[string]bool
+}
+
+// seenRevision returns the oldest revision of the catalog under which an op can have been made, or 0 if the log cannot tell.
+func (w *work) seenRevision(op *lens.Op) uint64 {
+	if seen := &w.amendments; seen.cursor != op.Seen.Cursor {
+		seen.cursor, seen.revision = op.Seen.Cursor, w.tx.RevisionAt(op.Seen.Cursor, w.tx.Epoch())
+	}
+	return w.amendments.revision
+}
+
+// checkFormerEntities rejects a device's edit that may have been made before an amendment, and writes to an entity which that has replaced.
+func (w *work) checkFormerEntities() *lens.Error {
+	if !w.layout.HasAmendments() || w.isGuest() || w.isReapplied() {
+		return nil
+	}
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		if !w.resolver.IsEntity(op.Table) || op.Program || op.Again != nil || op.Kind() == lens.Delete {
+			continue
+		}
+		if w.idsOf(formerEntities{op.Table, w.seenRevision(op)})[op.ID] {
+			return rejection(lens.RecordMissing, "%s had its key from a lens that has since been amended, so its records may now refer to another", w.name(op.Key))
+		}
+	}
+	return nil
+}
+
+// idsOf finds some entities. References that pass through a lens have no index, so it reads all their records, once in a work.
+func (w *work) idsOf(of formerEntities) map[string]bool {
+	found, isKnown := w.amendments.replaced[of]
+	if isKnown || of.after >= w.resolver.LastAmendment() {
+		return found
+	}
+	found, t := map[string]bool{}, w.tx.Translator()
+	for _, r := range t.Catalog().ReferencesToEntities() {
+		if r.Entities != of.table || !w.readsAmendedLens(r.Slot, of.after) {
+			continue
+		}
+		for id, record := range (present{w}).Scan(r.Table, "") {
+			target := func(t *lens.Translator) string {
+				entity, _ := t.Values(id, record, w.tx.View, []schema.Slot{r.Slot})[0].(string)
+				return entity
+			}
+			now := target(t)
+			for former := range t.Replaced(of.after) {
+				if former.Slot(r.Slot) == nil || !record.IsLive() {
+					continue
+				} else if then := target(former); then != now {
+					found[then] = true
+				}
+			}
+		}
+	}
+	if w.amendments.replaced == nil {
+		w.amendments.replaced = map[formerEntities]map[string]bool{}
+	}
+	w.amendments.replaced[of] = found
+	return found
+}
+
+// readsAmendedLens reports whether an amendment after a revision bears on a slot's value, or on what its formula reads.
+func (w *work) readsAmendedLens(slot schema.Slot, after uint64) bool {
+	t := w.tx.Translator()
+	sources, _ := t.Sources(t.Slot(slot))
+	return slices.ContainsFunc(append(sources, t.Slot(slot)), func(s *lens.Slot) bool { return w.resolver.IsAmended(s.ID, after) })
+}
