@@ -82,12 +82,12 @@ func (c *crew) ends(want fields, lost ...string) {
 
 func TestAFormMeetsWhatHasArrivedSinceItWasOpened(t *testing.T) {
 	run := crews(t)
-	run("parts merge, and a plain field is a conflict", 1, 2, func(c *crew) {
+	run("parts merge, and a plain field or a typed sum is a conflict", 1, 2, func(c *crew) {
 		save := c.form(jobs, "j")
 		c.boWrites(jobs, "j", fields{"city": "Hull", "notes": "Gas leak", "status": "done", "tenths": 150.0})
 		save(fields{"address": "Oak, York", "notes": "Mine", "used": 12.0})
 		c.holds(c.hers, jobs, "j", fields{"used": 17, "status": "done"})
-		c.ends(fields{"street": "Oak", "city": "Hull", "notes": "Mine", "status": "done", "tenths": 170}, "overwrite [notes]")
+		c.ends(fields{"street": "Oak", "city": "Hull", "notes": "Mine", "status": "done", "tenths": 170}, "overwrite [notes]", "overwrite [used]")
 	})
 	run("what it showed is no conflict", 1, 2, func(c *crew) {
 		c.boWrites(jobs, "j", fields{"street": "Ash", "notes": "Seen"})

@@ -34,7 +34,7 @@ func TestARetryMergesAsTheEditWouldHave(t *testing.T) {
 		must.Get(c.his.Update(jobs, "j", fields{"used": 15.0, "notes": "Bo's", "parts": []any{fields{"sku": "x", "note": "New"}, fields{"sku": "bo"}}}))
 		c.relent()
 		must.Get(c.ana.Retry(c.ana.Rejected()[0]))
-		c.ends(fields{"used": 17, "parts": []any{fields{"sku": "x", "note": "New"}, fields{"sku": "bo"}, fields{"sku": "ana"}}}, "overwrite [notes]")
+		c.ends(fields{"used": 17, "parts": []any{fields{"sku": "x", "note": "New"}, fields{"sku": "bo"}, fields{"sku": "ana"}}}, "overwrite [notes]", "overwrite [tenths]")
 	})
 	run("after an upgrade, and once although a copy of the device retries too", 1, 1, func(c *crew) {
 		c.refuse(update(fields{"used": 12.0}))

@@ -61,8 +61,7 @@ The author did not measure the effect on a storm's CPU per edit. Guarded creates
 
 ## Designed, and not done
 
-- [A conflict between two typed figures](typed-figures.md) was tried, and has not landed. Its author listed `lab/open/native/restored-go-form-conflicts-with-itself-over-a-sum.mjs` under the same change. That bug is not traced. Its finder suspects that `sawOnlyBase` in `model/lower/record.go` leaves the write with no cursor, so that `isDoubtful` in `model/resolve/field/sum.go` doubts it.
+- [A conflict between two typed figures](typed-figures.md) was tried, and landed later in another form. Its author listed `lab/open/native/restored-go-form-conflicts-with-itself-over-a-sum.mjs` under the same change. That bug is not traced. Its finder suspects that `sawOnlyBase` in `model/lower/record.go` leaves the write with no cursor, so that `isDoubtful` in `model/resolve/field/sum.go` doubts it.
 - The loss in `lab/open/admitted/cut-and-paste-under-a-node-of-03-loses-a-photo-untold.mjs` needs a coarse hold in both clients.
 - [A queued move's fields](bugs/a-rejected-move-has-moved-its-job.md) should be written in the commit in which its record arrives.
-- [An offline write to a replaced entity](bugs/an-offline-write-stays-on-a-replaced-entity.md) could follow its id through the lenses.
 - A large law of merging, checks on the cookbook's schemas, a comparison of the shortcut with the full resolver, and the tracing of seeds were planned and not done.

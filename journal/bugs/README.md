@@ -1837,3 +1837,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A webhook is not told of an amendment in a quiet space](webhook-of-a-quiet-space-is-not-told-of-an-amendment.md)
 - [Idle spaces stalled every edit](idle-spaces-stall-every-edit.md)
 - [One token's late edits held another group's space](late-edits-hold-another-groups-space.md)
+- [Two people who each typed 300 over a sum of 500 got 100, with no conflict](two-typed-figures-add-up-untold.md)

@@ -13,3 +13,5 @@ Two people who each type 300 over 500 therefore get 100 again, with no conflict.
 **Test.** "Two people type figures over one sum" in [sums.yaml](../../spec/vectors/lenses/sums.yaml), and [rejected.yaml](../../spec/vectors/lenses/rejected.yaml). The resolver's laws, the fleet's judge, the check of clashes and the second audit now all refuse a conflict over withdrawals that stay above zero.
 
 **Cost.** Two recounts that together stay above zero add up untold. A number that an app has computed from a rejected one stands untold. The next run of the audit had one conflict over an overdraft in 5,595 edits.
+
+The conflict over two typed figures [has since come back](../typed-figures.md), now that an app can say what it means.

@@ -35,13 +35,17 @@ for (const collection of ["stock", "stores"])
     assert.deepEqual(await outcome(collection), [300, 0]);
   });
 
-story("two typed figures are the calls of two withdrawals, and count as those", async () => {
-  const { ana, bo, outcome } = await counters();
-  await ana.s.stock.update("s", (stock) => void (stock.count = 300));
-  await bo.s.stock.update("s", (stock) => void (stock.count -= 200));
-  assert.deepEqual(ana.db.pending[0].ops, bo.db.pending[0].ops);
-  assert.deepEqual(await outcome(), [100, 0]);
-});
+story(
+  "two typed figures count as two withdrawals, with a conflict that offers the count",
+  async () => {
+    const { ana, bo, outcome } = await counters();
+    await ana.s.stock.update("s", (stock) => void (stock.count = 300));
+    await bo.s.stock.update("s", (stock) => void (stock.count -= 200));
+    assert.deepEqual(ana.db.pending[0].ops, bo.db.pending[0].ops);
+    assert.deepEqual(await outcome(), [100, 1]);
+    assert.equal(bo.db.conflicts[0].lost.set.count, 300);
+  },
+);
 
 for (const [how, figure, lost] of [
   ["recount", 298, 298],

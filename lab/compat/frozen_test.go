@@ -111,8 +111,13 @@ func (f fixture) checkNode(t *testing.T, n node) {
 	photo := must.Get(n.api.Do(t.Context(), "GET", fmt.Sprintf("/v1/spaces/%s/files/%x", crew, sha256.Sum256([]byte(photoBytes))), nil))
 	defer photo.Body.Close()
 	wantAll(t, "the photo", string(must.Get(io.ReadAll(photo.Body))), photoBytes)
-	for _, library := range libraries {
-		wantAll(t, library, f.device(library, 2).launch(t, n.URL, nil), f.Devices[library].Return.Shown)
+	for i, library := range libraries {
+		want := f.Devices[library].Return.Shown
+		// Each queue types a figure over the same hours. Before release 0.5 the second had no conflict for that.
+		if race := "valve hours"; i > 0 && !slices.Contains(want.Conflicts, race) {
+			want.Conflicts = append([]string{race}, want.Conflicts...)
+		}
+		wantAll(t, library, f.device(library, 2).launch(t, n.URL, nil), want)
 	}
 }
 

@@ -44,7 +44,7 @@ func TestADoubtDoesNotTellAColleague(t *testing.T) {
 	}
 }
 
-func TestOnlyATypedFigureThatOverdrawsASumMayBeARecount(t *testing.T) {
+func TestAmongIncrementsOnlyATypedFigureThatOverdrawsASumMayBeARecount(t *testing.T) {
 	for name, c := range map[string]struct {
 		typed set
 		added map[string]float64
@@ -60,7 +60,7 @@ func TestOnlyATypedFigureThatOverdrawsASumMayBeARecount(t *testing.T) {
 			ana := r.device("ana")
 			r.send(ana, edit(ana, 6, "update", "pump", set{"priority": 500}), "")
 			bo := r.device("bo")
-			r.send(ana, edit(ana, 6, "update", "pump", set{"priority": 12}), "")
+			r.send(ana, must.Get(ana.Edit(6, []lens.NamedOp{{Op: "update", Collection: inspections, ID: "pump", Increment: map[string]float64{"priority": -488}}}, false)), "")
 			r.send(bo, must.Get(bo.Edit(6, []lens.NamedOp{{Op: "update", Collection: inspections, ID: "pump", Set: c.typed, Increment: c.added}}, false)), "")
 			if c.want != "" {
 				r.invent(lens.Overwrite, "pump", 2, 0, 2, 0)
@@ -84,6 +84,21 @@ func TestARecountIsInDoubtJustIfItsAuthorHadMissedAnother(t *testing.T) {
 			r.send(bo, edit(bo, 6, "update", "pump", set{"priority": 11}), "")
 			r.invent(lens.Overwrite, "pump", 2, 0, 2, 0)
 		}
+		r.needFinding(t, want)
+	}
+}
+
+func TestTwoTypedFiguresThatRaceMustBeTold(t *testing.T) {
+	for want, spoil := range map[string]func(*lens.Record){
+		"":                          func(*lens.Record) {},
+		"both count as differences": func(r *lens.Record) { r.Conflicts = nil },
+	} {
+		r := newWatchedTrial()
+		ana := r.device("ana")
+		r.send(ana, edit(ana, 6, "update", "pump", set{"priority": 500}), "")
+		bo := r.device("bo")
+		r.send(ana, edit(ana, 6, "update", "pump", set{"priority": 300}), "")
+		r.send(bo, edit(bo, 6, "update", "pump", set{"priority": 300}), "", spoil)
 		r.needFinding(t, want)
 	}
 }

@@ -163,7 +163,7 @@ func TestEachPlantedFaultIsFound(t *testing.T) {
 		"the winner is not told":           {"only one author", func(r *trial) { r.kept["bo"] = func(lens.Conflict) bool { return false } }},
 		"a seen write is in a conflict":    {"unseen, and has not", func(r *trial) { r.invent(lens.Overwrite, "pump", ana, 0, cy, 0) }},
 		"other fields are in a conflict":   {"unseen, and has not", func(r *trial) { r.invent(lens.Overwrite, "pump", ana, 2, bo, 0) }},
-		"a true figure is doubted":         {"is in doubt", func(r *trial) { r.invent(lens.Overwrite, "pump", bo, 1, bo, 1) }},
+		"a true figure is doubted":         {"is in doubt", func(r *trial) { r.invent(lens.Overwrite, "pump", ana, 2, ana, 2) }},
 		"a difference is lost":             {"add up to 6", func(r *trial) { r.spoil("pump", r.set("priority", 4)) }},
 		"a difference counts twice":        {"add up to 6", func(r *trial) { r.spoil("pump", r.set("priority", 7)) }},
 		"a word is lost":                   {`"old" to inspections.notes`, func(r *trial) { r.spoil("pump", r.set("notes", "seal leaks again")) }},

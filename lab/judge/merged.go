@@ -29,7 +29,7 @@ func (r *record) judgeSum(writes []change) bool {
 		if mayStand {
 			others, w.by.isDoubtful = append(others, is), true
 		}
-		w.by.isDoubtful = w.by.isDoubtful || w.mayBeRecount(writes[:i], total, total+is-was)
+		w.by.isDoubtful = w.by.isDoubtful || w.mayBeRecount(writes[:i], total, total+is-was) || !isNear(total, was) && w.rivalFigure(writes[:i]) != nil
 		total, isKnown = total+is-was, isKnown && w.value != value.Null
 	}
 	if !isKnown || math.IsNaN(total) {
@@ -55,6 +55,27 @@ func (r *record) mayStandAsTyped(c change, typed, base, present float64, held []
 func (c change) mayBeRecount(earlier []change, present, result float64) bool {
 	isMissed := func(other change) bool { return !c.by.saw(other.by, c.slot) || c.by.Program && c.by.follows(other.by) }
 	return c.overdraws(present, result) && (!c.isIncrement() || c.by.Program) && slices.ContainsFunc(earlier, isMissed)
+}
+
+// rivalFigure returns the last of some earlier changes that gave a sum a figure, if c types one, and had missed that of a colleague.
+func (c change) rivalFigure(earlier []change) *change {
+	if !c.typesFigure() {
+		return nil
+	}
+	for _, other := range slices.Backward(earlier) {
+		if !other.typesFigure() && (other.base != "" || other.value == value.Null) {
+			continue
+		} else if other.by.author != c.by.author && !c.by.saw(other.by, c.slot) {
+			return &other
+		}
+		break
+	}
+	return nil
+}
+
+// typesFigure reports whether a device has changed a sum by neither an increment nor a recount.
+func (c change) typesFigure() bool {
+	return c.base != "" && c.value != value.Null && !c.isIncrement() && !c.by.Program
 }
 
 // overdraws reports whether a change has taken a sum below zero, where neither it nor the present figure is.

@@ -665,7 +665,7 @@ export function check(events, judged = () => true) {
         `${x.a} at v${x.v}, ${time(x.t)}`,
       );
 
-  // Conflicts. Only `shared` and deletes can have any, and for `shared` the model gives exactly which.
+  // Conflicts. Only `shared`, `count` and deletes can have any, and for `shared` the model gives exactly which.
   const owed = new Map();
   for (const [k, all] of history)
     if (k.endsWith("/shared"))
@@ -680,6 +680,16 @@ export function check(events, judged = () => true) {
             });
         });
   stats.conflicts = owed.size;
+  // A typed total is in doubt if it may have missed a colleague's.
+  const doubtsCount = ({ id, lost, won }) => {
+    const totals = (history.get(`${id}/count`) ?? []).filter((x) => applied(x.e));
+    return (
+      lost.field === "count" &&
+      lost.position === won.position &&
+      totals.some(({ e }) => e.a === won.subject) &&
+      totals.some(({ e }) => e.a !== won.subject)
+    );
+  };
   const holders = [
     { a: "the server", conflicts: of("space").flatMap((x) => x.conflicts) },
     ...of("final"),
@@ -697,6 +707,7 @@ export function check(events, judged = () => true) {
       const pair = `${x.lost.value}<${x.won.value}`,
         detail = `${a}: ${short({ id: x.id, fields: x.fields, lost: [x.lost.subject, x.lost.version, x.lost.position], won: [x.won.subject, x.won.version, x.won.position], values: [x.lost.value, x.won.value], work: x.lost.work })}`;
       const key = `${x.id}${x.lost.subject}${x.won.subject}${x.lost.position ?? pair}${x.won.position}`;
+      if (doubtsCount(x)) continue;
       has.add(pair);
       if (x.lost.subject === x.won.subject)
         bad(

@@ -265,7 +265,8 @@ func (o *office) judge(p *person, made factChange, shown, value string, before [
 	hasClashed := len(rivals(fact)) > 0 && fact != "stock"
 	if fact == "stock" && len(rivals(fact)) > 0 {
 		was, typed, now := must.Get(strconv.Atoi(shown)), must.Get(strconv.Atoi(value)), must.Get(strconv.Atoi(before[p.version][fact]))
-		hasClashed = min(typed, now) >= 0 && now+typed-was < 0
+		followsRival := slices.Contains(rivals(fact), o.last(fact)) // each change to the stock is typed
+		hasClashed = followsRival && now != was || min(typed, now) >= 0 && now+typed-was < 0
 		law(!hasClashed || slices.Equal(told, []string{p.Name}), doubtsAreTold, told)
 	}
 	for _, other := range slices.Sorted(maps.Keys(changed)) {

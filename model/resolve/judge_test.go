@@ -272,6 +272,7 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 	if overdraws && book.isCalm && d.settle == nil && !d.isRepeated && slices.ContainsFunc(j.sums, func(a addition) bool { return a.user != d.user && !view.any[a.key] }) {
 		law(book.isTold(d, d), doubtsAreTold, d.key, c, "overdraws", now)
 	}
+	j.judgeRace(d, now != base, book)
 	// A form that is older than its user's own addition may repeat that, even if her additions since have come to nothing.
 	isOwnUnshown := func(a addition) bool { return a.user == d.user && !view.any[a.key] }
 	if d.isCreate || explained < 4 || !d.isIncrement && now != base && slices.ContainsFunc(j.sums, isOwnUnshown) || overdraws {
@@ -293,6 +294,18 @@ func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
 	}
 	amount := (number(c.value) - base) * unit
 	j.sums, j.total = append(j.sums, addition{d, amount, len(j.past)}), j.total+amount
+}
+
+// judgeRace wants a conflict just if a typed figure follows a colleague's that was not on show, and so may repeat it.
+func (j *jobJudge) judgeRace(d *deed, hasChanged bool, book *verdictBook) {
+	figures := slices.DeleteFunc(slices.Clone(j.sums), func(a addition) bool { return a.isIncrement })
+	if d.isIncrement || d.settle != nil || !hasChanged || len(figures) == 0 {
+		return
+	}
+	if last, view := figures[len(figures)-1], d.screens[d.id]; last.user != d.user && !view.sure[last.key] {
+		book.allow(d, d)
+		law(!book.isCalm || view.any[last.key] || book.isTold(d, d), doubtsAreTold, d.key, "races", last.key)
+	}
 }
 
 func (j *jobJudge) set(x claimant, book *verdictBook) {

@@ -309,7 +309,9 @@ func (c *crew) remove(w *worker) {
 func (c *crew) keep(w *worker) {
 	var open []*deed
 	for key, conflict := range w.Conflicts {
-		open = append(open, &deed{id: key.ID, user: w.Name, settle: &lens.Settlement{Conflict: conflict.ID()}})
+		if !c.passesOver(conflict) {
+			open = append(open, &deed{id: key.ID, user: w.Name, settle: &lens.Settlement{Conflict: conflict.ID()}})
+		}
 	}
 	if len(open) == 0 || c.isWrong {
 		return

@@ -23,16 +23,21 @@ func TestCentsAddUpExactlyAboveASumInDollars(t *testing.T) {
 			doc, _ := t.server.Public.Get(2, "c", "r")
 			return number(doc["n"])
 		}
+		races, lastTypist := 0, devices[0]
 		for range 50 {
 			d, added, want := pick(t.dice, devices...), 1+t.IntN(500), cents()
 			shown, _, _ := d.Get(2, "c", "r")
+			if d != lastTypist && number(shown["n"]) != want {
+				races++
+			}
+			lastTypist = d
 			must.Get(d.Edit(2, update("c", "r", map[string]any{"n": number(shown["n"]) + added}), false))
 			if t.send(d, ""); t.chance(0.3) {
 				d.Pull()
 			}
 			law(cents() == want+added, addsExactly, want, "and", added, "make", cents())
 		}
-		law(len(t.server.Record(t.server.Keys()[0].Table, "r").Conflicts) == 0, conflictsAreReal)
+		law(len(t.server.Record(t.server.Keys()[0].Table, "r").Conflicts) == races, conflictsAreReal)
 	})
 }
 

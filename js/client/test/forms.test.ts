@@ -145,7 +145,8 @@ async function formOnMerged(relaunch: boolean) {
   for (const { db } of [ana, bo]) await db.synced();
   ana.db.disconnect();
   await ana.jobs.update("j", { hours: 1, note: "One", log: "pump is new and valve is dry" });
-  await bo.jobs.update("j", { hours: 10, log: "pump is old and valve is wet" });
+  await bo.jobs.increment("j", "hours", 10);
+  await bo.jobs.update("j", { log: "pump is old and valve is wet" });
   await bo.db.synced();
   if (relaunch) {
     await ana.db.close();

@@ -146,18 +146,22 @@ const CASES: [string, Side, Side, object][] = [
 ];
 
 describe.each(["old", "new"])("when the %s app syncs first, both changes stay", (first) => {
-  test.each(CASES)("through %s", async (_, older, newer, want) => {
+  test.each(CASES)("through %s", async (name, older, newer, want) => {
     const [reader, ...both] = await devices(1, older[0], newer[0]);
     for (const [i, [, ...edits]] of [older, newer].entries()) {
       for (const edit of edits) await both[i].parcels.update("p", edit);
     }
     await sync(...(first === "old" ? both : both.toReversed()), reader);
     expect(reader.parcels.get("p")).toEqual({ id: "p", ...FIRST, ...want });
+    // Of two typed figures, the second is in doubt.
+    const doubts = name.includes("a sum") ? 1 : 0;
+    const second = first === "old" ? 1 : 0;
     for (const [i, [version]] of [older, newer].entries()) {
       const record = await served(reader, `records/parcels/p?version=${version}`);
-      expect([both[i].parcels.get("p"), both[i].db.conflicts]).toEqual([record, []]);
+      expect(both[i].parcels.get("p")).toEqual(record);
+      expect(both[i].db.conflicts).toHaveLength(i === second ? doubts : 0);
     }
-    expect((await served(reader, "conflicts?version=5")).conflicts).toEqual([]);
+    expect((await served(reader, "conflicts?version=5")).conflicts).toHaveLength(doubts);
   });
 });
 

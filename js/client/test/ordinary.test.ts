@@ -72,7 +72,7 @@ test("a figure that was typed before a restore adds to a sum with no conflict", 
   const restore = await backUp();
   ana.db.disconnect();
   await ana.jobs.update("j", { hours: 14 });
-  await bo.jobs.update("j", { hours: 11 });
+  await bo.jobs.increment("j", "hours", 1);
   await bo.db.synced();
   const reopen = await restore();
   await reopen("bo");

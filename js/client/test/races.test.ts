@@ -307,7 +307,9 @@ describe("merging", () => {
     await sync(current, old);
     const want = { notes: "Old Seal worn. Replace it.", inspectors: ["Ana", "Bo"], depth_m: 2.5 };
     expect(current.inspections.get("i")).toMatchObject(want);
-    expect([summary(old), summary(current)]).toEqual([[], []]);
+    // Both have typed a depth. Ana is told of that once, and nothing else is a conflict.
+    expect(old.db.conflicts.map(({ fields }) => fields)).toEqual([["depth_cm"]]);
+    expect(summary(current)).toEqual([]);
 
     // A follower of the changes ends with the same, wherever it starts.
     for (const after of [0, 102]) {

@@ -84,6 +84,8 @@ export interface Save {
   actions: Action[];
   /** It could not be told from a stale copy of the whole record. */
   whole?: boolean;
+  /** It calls its change to the hours an increment, and so does not merely type a total. */
+  increments?: boolean;
   /** Its version cannot show photos. */
   blind?: boolean;
   /** The lists that were one value when it was made, since no version had extracted them. */

@@ -119,6 +119,17 @@ test("each word and each addition must count exactly once", () => {
     .finds("double");
 });
 
+test("two additions are a conflict only if both were typed as totals", () => {
+  const story = (increments: boolean) =>
+    new Story()
+      .save("ana", [hours(0)], { increments })
+      .save("bo", [hours(1)])
+      .sync("ana", { hours: 1 })
+      .sync("bo", { hours: 5 }, told(conflict("bo", "bo", "hours")));
+  story(false).finds();
+  story(true).finds("needless-conflict");
+});
+
 test("it finds a change on the wrong item, and an item that is there in two wordings", () => {
   const remark = () => new Story().save("ana", [onItem("remark", "k2", "remark", "k4")]);
   remark()

@@ -86,7 +86,8 @@ func forms() async throws {
 
     // Her form stays open, through the app's saved state, while his work arrives.
     let form = try JSONEncoder().encode(await hers.get("j")!)
-    try await his.update(his.get("j")!) { ($0.title, $0.size, $0.hours, $0.visits) = ("His", 5, $0.hours + 1, $0.visits + [JobsVisits(who: "Bo")]) }
+    try await his.update(his.get("j")!) { ($0.title, $0.size, $0.visits) = ("His", 5, $0.visits + [JobsVisits(who: "Bo")]) }
+    try await his.increment("j", Jobs.hours, by: 1)
     try await sync()
     let saved = try await hers.update(JSONDecoder().decode(Shown<Jobs>.self, from: form)) {
         ($0.title, $0.hours, $0.visits) = ("Hers", $0.hours + 2, $0.visits + [JobsVisits(who: "Ana")])

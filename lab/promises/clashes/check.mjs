@@ -136,7 +136,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         `${end.total}, and not ${total}`,
       );
     // A figure that was typed on top of a rejected or held edit may have been a correction, so a conflict offers it.
-    // So it does if a typed figure and an unseen withdrawal take the sum below zero.
+    // So it does if its author had missed a colleague's, since both may have been counts.
     const typed = ({ v, before, act }) =>
         kind === "length"
           ? (before.cm + act.add) * (v === 1 ? 1 : 10)
@@ -148,9 +148,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         lost.subject.startsWith(`${x.a}-`) &&
         lost.value === typed(x) &&
         (edits.some((y) => y.a === x.a && y.n <= x.before.marks[x.a] && (y.code || y.held)) ||
-          ((won.set?.units ?? won.value) < 0 && // in boxes it may round to 0
-            lost.value >= 0 &&
-            applied.some((y) => y.a !== x.a && y.act.add < 0 && !saw(x, y)))),
+          applied.some((y) => y.a !== x.a && !saw(x, y))),
       needless = conflicts.find((conflict) => !applied.some((x) => offers(conflict, x)));
     if (needless) fail("P12", "a sum that lost nothing has a conflict", show(needless));
   }

@@ -1,7 +1,40 @@
 package field
 
-// mayBeRecount reports whether a typed figure takes a sum below zero, where neither its author nor the server had it.
-// Two people who each count 12 where 500 was on show do not mean -476. Any other total is one that two withdrawals may have meant.
+// An increment says that its author meant a difference, and a recount that she meant the figure. A typed figure may mean either.
+// Among increments, both readings give a total that some order explains. They do not once it meets another figure.
+
+// figureMark stands in a book's removals for a write that gave a sum a figure. No word or member is spelled like it.
+const figureMark = "  figure"
+
+func (r *resolution) figureHash() uint64 {
+	return hashOf(r.slots[r.oldestForm(r.w.Slot)].ID, figureMark)
+}
+
+// typesFigure reports whether the write, which is to a sum, comes from a device that has called it neither an increment nor a recount.
+func (r *resolution) typesFigure() bool {
+	return !r.w.Increment && !r.w.By.Program && !r.w.Replaces && !r.w.Keeps
+}
+
+// noteFigure remembers a write to a sum, unless it surely means a difference.
+func (r *resolution) noteFigure() {
+	if w := r.w; len(r.made) > 0 && w.Value != nil && (r.typesFigure() || w.Replaces || w.Keeps) {
+		r.book.removed.add(removal{hash: r.figureHash(), by: w.By})
+	}
+}
+
+// racesFigure reports whether the write types a figure, and the sum's last one is a colleague's that its author had not seen.
+// Two people who each type 300 over 500 may have counted the same stock, or may each have taken 200.
+// The rest of her backlog follows a figure of her own, so she is told once.
+func (r *resolution) racesFigure() bool {
+	if !r.typesFigure() {
+		return false
+	}
+	last, ok := r.book.removed.last(r.figureHash())
+	return ok && last.by.IsColleague(r.w.By) && !r.w.View.Saw(last.by) && !r.w.SeenBy(last.by)
+}
+
+// mayBeRecount reports whether a figure takes a sum below zero, where neither its author nor the server had it.
+// Whoever counts 12 where 500 was on show does not mean -476, whatever she had missed.
 // A program spells a typed figure and an increment alike, so its figure may be typed if the sum has shown its base.
 func (r *resolution) mayBeRecount() bool {
 	return r.overdraws() && (!r.w.Increment || r.w.By.Program && r.missesAny() && r.hasHeldBase())

@@ -130,6 +130,9 @@ func (r *resolution) tally(next State) {
 			a.total += number(next[forms[0]].Value) - number(r.now[forms[0]].Value)
 		}
 		additions.add(a)
+		if isWritten {
+			r.noteFigure()
+		}
 	}
 }
 
@@ -144,7 +147,7 @@ func (r *resolution) isDoubtful(c change) bool {
 		return false
 	} else if isRecount := r.mayBeRecount(); isRecount || w.Increment {
 		return isRecount
-	} else if r.repeatsHeldFigure() {
+	} else if r.repeatsHeldFigure() || r.racesFigure() {
 		return true
 	}
 	i := r.tallyOf(w.Slot)

@@ -160,7 +160,7 @@ vectors:
   and so it is when an old app meets a new one:
     - bo v2 updates stock/s: {count: 12, n: 12}
     - ana v1 updates c/s: {value: "12", n: 12}
-    - conflicts: []
+    - conflicts: [v1 n over v1 n, v1 value over v1 value]
     - v2 reads stock/s: {count: 14, n: 14}
 ---
 about: a sum in boxes on one side of a partition
@@ -363,7 +363,7 @@ vectors:
     - bo goes offline
     - ana v1 writes: {boxes: 3}
     - bo v2 writes: {units: 28}
-    - conflicts: []
+    - conflicts: [v2 units over v2 units]
     - v2 reads: {units: 40}
   many additions keep one cell, until the finer units are written:
     - ana v1 writes: {boxes: 3}
@@ -399,7 +399,7 @@ vectors:
     - ana goes offline
     - bo v2 writes: {boxes: 3}
     - ana v2 writes: {boxes: 4}
-    - conflicts: []
+    - conflicts: [v2 boxes over v2 boxes]
     - bo v2 writes: {boxes: 6}
     - v1 reads: {units: 77}
     - v1 keeps: [v2 units]
@@ -475,7 +475,7 @@ vectors:
     - ana goes offline
     - bo v1 writes: {units: 42}
     - ana v3 writes: {items: 37}
-    - conflicts: []
+    - conflicts: [v3 items over v3 items]
     - v1 reads: {units: 54}
     - v3 reads: {items: 49}
   an addition that filled a box as its author saw it need not fill one:
@@ -483,7 +483,7 @@ vectors:
     - ana goes offline
     - bo v3 writes: {items: 24}
     - ana v3 writes: {items: 36}
-    - conflicts: []
+    - conflicts: [v3 items over v3 items]
     - v3 reads: {items: 25}
     - v1 reads: {units: 29}
 ---
@@ -948,7 +948,7 @@ vectors:
     - bo v3 writes: {units: 181}
     - cy v1 writes: {crates: 3}
     - ana v2 writes: {boxes: 36}
-    - conflicts: []
+    - conflicts: [v2 boxes over v2 boxes]
     - v3 reads: {units: 151}
 ---
 about: sentences that end alike
@@ -1156,12 +1156,12 @@ migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: int}, up: int(n * 100.0), down: double(n) / 100.0}]}
 vectors:
-  an addition that races loses no cent, and is no conflict:
+  an addition that races loses no cent:
     - v1 creates: {n: 272.23}
     - ana goes offline
     - bo v1 writes: {n: 272.21}
     - ana v2 writes: {n: 27253}
-    - conflicts: []
+    - conflicts: [v2 n over v2 n]
     - v1 reads: {n: 272.51}
 ---
 about: a sum in items and in twelfths

@@ -272,7 +272,7 @@ vectors:
   two first writes add up:
     - bo v2 writes: {left: 11}
     - ana v2 writes: {left: 12}
-    - conflicts: []
+    - conflicts: [v2 left over v2 left]
     - v2 reads: {left: 13}
   a write on top of a rejected one starts from the formula:
     - ana v2 edits: [{op: update, collection: c, id: r, set: {left: 500}}, {op: delete, collection: c, id: none}]

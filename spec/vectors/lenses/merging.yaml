@@ -387,10 +387,10 @@ vectors:
   a sum goes through a change of units:
     - bo v2 writes: {m: 1.5}
     - ana v1 writes: {cm: 125}
-    - conflicts: []
+    - conflicts: [v1 cm over v1 cm]
     - dee v2 writes: {m: 2}
     - ana v1 writes: {cm: 150}
-    - conflicts: []
+    - conflicts: [v1 cm over v1 cm]
     - v2 reads: {m: 3}
     - v1 keeps: [v1 n, v1 who, v1 cm]
   coarse units do not round away a fine addition:
@@ -471,7 +471,7 @@ vectors:
     - ana goes offline
     - bo v1 writes: {used: 11}
     - ana v2 writes: {used: 11}
-    - conflicts: []
+    - conflicts: [v2 used over v2 used]
     - v1 reads: {used: 12}
     - v2 reads: {used: 12}
   where the expression hides an addition, both are added to the old value:

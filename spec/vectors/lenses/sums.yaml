@@ -147,17 +147,51 @@ vectors:
     - v1 compares: [{lost: {n: 12}, won: {n: -476}}]
     - bo v1 updates: {n: 10}
     - conflicts: []
-  two typed withdrawals are no conflict:
-    - ana v1 updates: {n: 499}
-    - bo v1 updates: {n: 498}
+  two typed figures that stay above zero are a conflict too, and both differences count until it is settled:
+    - ana v1 updates: {n: 300}
+    - bo v1 updates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 100}}]
+    - v1 reads: {n: 100}
+    - ana keeps the lost side
+    - v1 reads: {n: 300}
+  so are two that raise it, once for a backlog:
+    - bo starts a backlog
+    - ana v1 updates: {n: 700}
+    - bo v1 updates: {n: 700}
+    - v1 compares: [{lost: {n: 700}, won: {n: 900}}]
+    - bo v1 updates: {n: 701}
     - conflicts: []
-    - v1 reads: {n: 497}
-  nor are two equal ones that take all there is:
-    - ana v1 updates: {n: 250}
-    - bo v1 updates: {n: 250}
+  so is a lower figure beside a higher one, whatever increments follow that:
+    - ana v1 updates: {n: 510}
+    - ana v1 increments: {n: 1}
+    - bo v1 updates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 311}}]
+  so is a typed figure that meets a count with no base:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 300}}]
+    - bo v1 updates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 100}}]
+  so is one that mends a total which somebody has just mended:
+    - ana v1 updates: {n: 300}
+    - bo v1 updates: {n: 300}
+    - cy goes offline
+    - ana keeps the lost side
+    - cy v1 updates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 500}}]
+  a figure that was on show is no rival, although its author's later increment was not:
+    - ana v1 updates: {n: 400}
+    - cy goes offline
+    - ana v1 increments: {n: -10}
+    - cy v1 updates: {n: 300}
     - conflicts: []
-    - v1 reads: {n: 0}
-  nor are two withdrawals by increment:
+    - v1 reads: {n: 290}
+  a program's change from a base is a difference, before or after a typed figure:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 490}, base: {n: 500}}]
+    - bo v1 updates: {n: 490}
+    - conflicts: []
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 480}, base: {n: 490}}]
+    - conflicts: []
+    - v1 reads: {n: 470}
+  two withdrawals by increment are no conflict:
     - ana v1 increments: {n: -200}
     - bo v1 increments: {n: -200}
     - conflicts: []
@@ -167,11 +201,6 @@ vectors:
     - bo v1 updates: {n: 300}
     - conflicts: []
     - v1 reads: {n: 100}
-  nor is a lower figure beside a typed addition:
-    - ana v1 updates: {n: 510}
-    - bo v1 updates: {n: 300}
-    - conflicts: []
-    - v1 reads: {n: 310}
   nor is an increment that overdraws it:
     - ana v1 updates: {n: 12}
     - bo v1 increments: {n: -20}

@@ -78,7 +78,8 @@ vectors:
     saves: [{set: {tags: [gas, night, roof]}}, {stale: true, set: {tags: [wet, gas, night]}}]
     gives: {tags: [wet, gas, night, roof]}
     rejected: 1
-  a sum adds the form's difference:
+  a sum adds the form's difference, and two typed figures are a conflict:
     colleague: {stock: 15}
     saves: [{set: {stock: 7}}]
     gives: {stock: 12}
+    conflicts: 1

@@ -442,6 +442,7 @@ class Check {
           isOverADelete ||
           this.doubtsACorrection(id, conflict) ||
           this.overdraws(id, conflict) ||
+          this.racesAFigure(id, conflict) ||
           this.removedAMovedWord(id, conflict);
         this.expect(
           isDue,
@@ -485,6 +486,18 @@ class Check {
     const [typed, total] = [lost.set.used_cm, won.set.used_cm];
     const tookIt = ({ w, delta }) => won.subject === `user${w}` && total - delta >= 0;
     return typed >= 0 && total < 0 && this.editsTo(id).some(tookIt);
+  }
+
+  /** Whether a conflict offers a figure that was typed while a colleague's was not on show. */
+  racesAFigure(id, { fields, lost, won }) {
+    if (!equal(fields, ["used_cm"]) || lost.position !== won.position) return false;
+    const figures = this.editsTo(id).filter(({ delta, rejected }) => delta && !rejected);
+    return this.editsTo(id).some(
+      ({ w, total }) =>
+        won.subject === `user${w}` &&
+        total?.figure === lost.set.used_cm &&
+        figures.some((other) => other.w !== w && other.n > total.stamps[other.w]),
+    );
   }
 
   /** Whether one device made both sides of a conflict, and was put back to an old copy in between. */

@@ -67,6 +67,7 @@ export function choose(random, { w, n, version, id }, shown, can) {
   else if (random.chance(0.3)) edit.dropWord = mine(shown.notes);
   if (edit.dropWord) edit.sawNotes = shown.notes;
   if (random.chance(0.5)) edit.delta = random.pick([-3, 1, 2, 7, 20]);
+  if (edit.delta) edit.total = { figure: shown.used + edit.delta, stamps: shown.stamps };
   if (random.chance(0.25)) edit.member = tag;
   else if (random.chance(0.2)) edit.dropMember = mine(shown.crew);
   if (random.chance(0.2)) Object.assign(edit, { reading: tag, saw: shown.reading });

@@ -56,10 +56,14 @@ const end = recording.find((event) => event.type === "complete").at;
 const subtler = [
   [
     "P12 needless conflict",
-    "two typed withdrawals that leave a sum above zero are a conflict",
+    "a typed withdrawal that had missed nothing is a conflict",
     (events) => {
-      const { id, w } = last(events, "edit", ({ delta }) => delta < 0);
-      const [lost, won] = [7, 4].map((used_cm) => ({ subject: `user${w}`, set: { used_cm } }));
+      const { id, w, total } = last(events, "edit", ({ delta }) => delta < 0);
+      Object.assign(total, { figure: 700_007, stamps: total.stamps.map(() => Infinity) });
+      const [lost, won] = [700_007, 700_004].map((used_cm) => ({
+        subject: `user${w}`,
+        set: { used_cm },
+      }));
       last(events, "space").conflicts.push({
         id,
         kind: "overwrite",

@@ -12,6 +12,8 @@ import {
 
 const takesItemAway = ({ verb, value }: Entry) => verb === "move-item" || value === null;
 
+const typesTotal = ({ delivery }: Entry) => !delivery.save.increments;
+
 const jobsChangedBy = ({ verb, job, value }: Entry) =>
   verb === "move-item" ? [job, value] : [job];
 
@@ -20,6 +22,7 @@ function collide(a: Entry, b: Entry, ledger: Ledger): boolean {
   if (a.fact === b.fact) return a.value !== b.value;
   if (b.fact === fact.exists(b.job)) return ledger.jobsOf(a).includes(b.job);
   if (a.topic !== b.topic) return false;
+  if (a.topic === "hours" && a.job === b.job && [a, b].every(typesTotal)) return true;
   if (b.item && a.item === b.item && changesList(b) && takesItemAway(b)) return true;
   if (!jobsChangedBy(a).some((job) => jobsChangedBy(b).includes(job))) return false;
   if (b.verb === "keep" || (a.verb === "reorder" && b.verb === "reorder")) return true;

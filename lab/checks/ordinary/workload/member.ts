@@ -182,6 +182,9 @@ export class Member {
       seen,
       actions,
       whole: style === "copy",
+      increments:
+        device.client === "http" ||
+        (style === "draft" && actions.every(({ verb }) => verb === "hours")),
       blind: this.version < PHOTOS_IN,
       // The version that extracts `steps` is rolled back, so they are never sure to merge.
       plain: LISTS.filter((list) => list === "steps" || newest < EXTRACTED_IN[list]),

@@ -80,7 +80,8 @@ suspend fun Cluster.forms() {
 
     // Her form stays open, through the app's saved state, while his work arrives.
     val form = hers.get("j")!!.toText()
-    his.update(his.get("j")!!) { copy(title = "His", size = 5, hours = hours + 1, visits = visits + JobsVisits(who = "Bo")) }
+    his.update(his.get("j")!!) { copy(title = "His", size = 5, visits = visits + JobsVisits(who = "Bo")) }
+    his.increment("j", Jobs.hours, 1)
     sync()
     val saved = hers.update(hers.reopen(form)) { copy(title = "Hers", hours = hours + 2, visits = visits + JobsVisits(who = "Ana")) }
     hers.update(saved.next) { copy(hours = hours + 4) }
