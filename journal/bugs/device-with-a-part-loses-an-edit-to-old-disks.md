@@ -12,5 +12,6 @@ The two forms look alike, so the cluster's map now says when its protocol last r
 **Options.** These were weighed on paper. A tag within the mark would take bits from the digest or the time, and some marks of 0.4 would have it by chance. A row in each space, written with its first lease, would miss a snapshot from before that lease.
 
 **Test.** `TestADeviceWithAPartSendsItsEditAgainAfterEveryDiskIsPutBack` in `internal/node` fails on release 0.4. `TestAMarkWithNoTimeIsStillGoodAfterTheUpgrade` in `internal/shard/scope` covers the upgrade, and the law of scopes plays both forms.
+In one rolling upgrade of three real nodes from 0.4, with a device that kept writing and one that stayed away, neither was made to start over.
 
 **Cost.** A returning device with a part has its cursor's time read, as a whole one has. A mark's digest has 32 bits in place of 52, as it always had on one node. A loss is still missed if the change that takes the cursor's place is made before the upgrade, or within an hour after it.

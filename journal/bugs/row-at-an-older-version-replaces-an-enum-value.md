@@ -8,6 +8,6 @@
 
 **Fix.** The answer about bases now names each field whose base and record look alike in the row's version, but differ in another. The importer writes a change to such a field with no base, which is a conflict with whoever else has written it. The resolver is unchanged.
 
-**Test.** `TestARowAtAnOlderVersionConflictsWithAValueThatItCannotTellFromItsBase` in `internal/ops/cli`.
+**Test.** `TestARowAtAnOlderVersionConflictsWithAValueThatItCannotTellFromItsBase` in `internal/ops/cli`. The same 250 random stories of upserts had no failure, and the same bad rows, before and after the change.
 
 **Cost.** For a record that others have written to, each field with several forms is folded twice more. A field that merges, or of which the version shows several parts, is not compared.
