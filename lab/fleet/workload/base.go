@@ -9,8 +9,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// changeTries bounds the search for a value that differs from the one on show.
-const changeTries = 8
+const (
+	// changeTries bounds the search for a value that differs from the one on show.
+	changeTries = 8
+	// typedSums is the share of a sum's updates in which somebody types a figure. The others are increments, as an app's own are.
+	typedSums = 0.125
+)
 
 // ground completes the update or the delete just made, as a real device would: with its bases, and with what its author had seen.
 // It turns a share of the texts into corrections. created is the record's create, or nil if it is one of the first records.
@@ -76,6 +80,7 @@ func (e *Editor) base(h *Hand, op *lens.Op, w *lens.Write, corrections float64) 
 		e.save(w, s, shown, w.Value.Decode(), false)
 	}
 	w.Base = value.MakeDiff(base, w.Value)
+	w.Increment = h.Model.translator.MergeRule(s, h.version) == schema.MergeSum && e.spare.Float64() >= typedSums
 }
 
 // shown returns a value of the record that is on show.
