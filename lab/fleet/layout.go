@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/workload"
 	"github.com/shapeshift-sync/shapeshift/lab/judge"
+	"github.com/shapeshift-sync/shapeshift/lab/link"
 )
 
 // The streams of random numbers. Each depends on the seed and on what it is for, so the fleet is
@@ -184,7 +185,7 @@ func (r *run) groups(crews []int) (groups []*group, err error) {
 		}
 		return r.addSpace(g, name, models[records])
 	}
-	hash := xxh3.HashString(fmt.Sprint(data, r.first.Version(data.Version).Fingerprint)) >> 40
+	hash := xxh3.HashString(fmt.Sprint(workload.Edition, data, r.first.Version(data.Version).Fingerprint)) >> 40
 	for depot := r.Worker; depot < len(crews); depot += r.Workers {
 		g := &group{name: fmt.Sprintf("%s-%06x-%d", data.Name, hash, depot), large: r.scenario.Fleet.LargeCrewsOf(depot)}
 		if data.DepotRecords > 0 {
@@ -222,20 +223,18 @@ func (r *run) addSpace(g *group, name string, model *workload.Model) *space {
 
 func (r *run) newDevice(index int, seat seat, groups []*group) (*device, error) {
 	f, rng := &r.scenario.Fleet, r.random(streamDevice, index)
-	d := &device{run: r, index: index, author: fmt.Sprintf("%016x", rng.Uint64()), link: &f.Link}
+	d := &device{run: r, index: index, author: fmt.Sprintf("%016x", rng.Uint64())}
 	d.signIn.subject = fmt.Sprint("user-", index)
 	versions, upgrade := f.Versions, uint32(0)
-	if len(f.Links) > 0 && (seat.wave == nil || seat.wave.Link == nil) {
-		d.route = newRoute(f, r.random(streamLink, index))
-	}
+	var ownLink *link.Link
 	if w := seat.wave; w != nil {
 		d.absence = newAbsence(w, seat.waveIndex, rng)
-		d.link, upgrade = cmp.Or(w.Link, &f.Link), w.Upgrade
+		ownLink, upgrade = w.Link, w.Upgrade
 		if len(w.Versions) > 0 {
 			versions = w.Versions
 		}
 	}
-	if len(versions) == 0 {
+	if d.giveLine(ownLink); len(versions) == 0 {
 		versions = r.supported()
 	}
 	writes := versions.Pick(rng)

@@ -1,8 +1,8 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -19,7 +19,6 @@ import (
 // preparing and checking do not go at the pace of the worst link.
 type route struct {
 	kind    *scenario.LinkKind
-	line    *link.Line
 	applies atomic.Bool
 	// up and down are the packed bytes of edits and records that the device has needed to get synced. They leave out
 	// handshakes, framing and whatever was sent twice. They are guarded by device.mu.
@@ -28,21 +27,41 @@ type route struct {
 	wovenEdits, wovenBytes int
 }
 
-func newRoute(f *scenario.Fleet, rng *rand.Rand) *route {
-	kind := f.PickLink(rng)
-	return &route{kind: kind, line: kind.Line(rng.Uint64(), dialDirectly)}
+// giveLine gives the device its own instance of a link, or else one out of the fleet's mix.
+func (d *device) giveLine(own *link.Link) {
+	f, rng := &d.run.scenario.Fleet, d.run.random(streamLink, d.index)
+	if own == nil && len(f.Links) > 0 {
+		d.route = &route{kind: f.PickLink(rng)}
+		own = &d.route.kind.Link
+	}
+	if own = cmp.Or(own, &f.Link); d.route != nil || *own != (link.Link{}) {
+		d.line = own.Line(rng.Uint64(), dialForLine)
+	}
 }
 
-var dialDirectly = new(net.Dialer).DialContext
+// lineLateness returns for how long the generator has kept the device's line waiting.
+func (d *device) lineLateness() time.Duration {
+	if d.line == nil {
+		return 0
+	}
+	return d.line.Lateness()
+}
+
+var (
+	dialDirectly = new(net.Dialer).DialContext
+	dialForLine  = link.Pumped(dialDirectly)
+)
 
 // dialer returns nil if the ordinary way will do.
 func (d *device) dialer() dialer {
-	if d.route == nil {
-		return d.link.Dialer()
+	if d.line == nil {
+		return nil
+	} else if d.route == nil {
+		return d.line.Dial
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if d.route.applies.Load() {
-			return d.route.line.Dial(ctx, network, address)
+			return d.line.Dial(ctx, network, address)
 		}
 		return dialDirectly(ctx, network, address)
 	}
@@ -149,11 +168,11 @@ func (d *device) score(took float64, cutShort bool) {
 	crew, linkName := d.kinds()
 	var transfer time.Duration
 	if d.route != nil {
-		transfer = d.route.line.TransferTime(d.route.up, d.route.down)
+		transfer = d.line.TransferTime(d.route.up, d.route.down)
 	}
 	for i, t := range d.run.scenario.Targets {
 		if t.Covers(d.wave.Name, linkName, crew, d.crew.space.group.large) {
-			d.run.meter.update(func(p *report.Report) { p.Targets[i].Record(took, millis(transfer), cutShort) })
+			d.run.meter.update(func(p *report.Report) { p.Targets[i].Record(took, millis(transfer), d.lateness(took), cutShort) })
 		}
 	}
 }

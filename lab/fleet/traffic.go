@@ -79,16 +79,29 @@ func (r *run) editLive(ctx context.Context, group *sync.WaitGroup) {
 	}
 	each := s.Live.Rate / float64(s.Fleet.Devices-s.Returning())
 	back := slices.DeleteFunc(slices.Clone(r.devices[r.staying:]), func(d *device) bool { return !d.wave.KeepEditing })
-	group.Go(func() { r.editAmong(ctx, r.devices[:r.staying], each, streamLive) })
-	group.Go(func() { r.editAmong(ctx, back, each, streamBack) })
+	for i, devices := range [][]*device{r.devices[:r.staying], back} {
+		// Each depot and each large crew goes by itself, so that one whose devices are busy makes no other late.
+		parts, weights, total := map[any][]*device{}, map[any]float64{}, 0.0
+		for _, d := range devices {
+			var part any = d.crew.space.group
+			weight := 1.0
+			if kind := d.crew.space.kind; kind != nil {
+				part, weight = d.crew.space, 1-kind.Idle
+			}
+			parts[part], weights[part], total = append(parts[part], d), weights[part]+weight, total+weight
+		}
+		for part, some := range parts {
+			rate, stream := each*float64(len(devices))*weights[part]/total, []uint64{streamLive, streamBack}[i]+uint64(some[0].index)
+			group.Go(func() { r.editAmong(ctx, some, rate, stream) })
+		}
+	}
 }
 
-// editAmong has each device that is not away edit at a rate, as a Poisson process. Enough visits are
+// editAmong has those of some devices that are not away edit at a rate, as a Poisson process. Enough visits are
 // under way at once that each goes at a person's pace, so an edit travels alone.
-func (r *run) editAmong(ctx context.Context, devices []*device, each float64, stream uint64) {
-	s, rate := r.scenario, each*float64(len(devices))
-	editor := workload.NewEditor()
-	editor.Reseed(s.Seed, stream+uint64(r.Worker))
+func (r *run) editAmong(ctx context.Context, devices []*device, rate float64, stream uint64) {
+	s, editor := r.scenario, workload.NewEditor()
+	editor.Reseed(s.Seed, stream)
 	rng := editor.Rand
 	visits := make([]visit, max(1, int(rate*s.Live.Pause.Seconds())))
 	for due := -s.Warmup; rate > 0; {
@@ -99,7 +112,7 @@ func (r *run) editAmong(ctx context.Context, devices []*device, each float64, st
 		}
 		v := &visits[rng.IntN(len(visits))]
 		if v.left == 0 {
-			*v = pickEditor(devices, rng).beginVisit(rng)
+			*v = devices[rng.IntN(len(devices))].beginVisit(rng)
 		}
 		if d := v.device; d.absence != nil && due < d.returnsAt {
 			v.left--
@@ -109,15 +122,6 @@ func (r *run) editAmong(ctx context.Context, devices []*device, each float64, st
 		v.edit(editor, due)
 		r.meter.started(due)
 		v.device.wake()
-	}
-}
-
-func pickEditor(devices []*device, rng *rand.Rand) *device {
-	for {
-		d := devices[rng.IntN(len(devices))]
-		if kind := d.crew.space.kind; kind == nil || rng.Float64() >= kind.Idle {
-			return d
-		}
 	}
 }
 

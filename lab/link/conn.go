@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,21 +18,60 @@ const (
 	minPacketBytes, maxPacketBytes = 256, 8 << 10
 	// bufferBytes is how much one direction holds before its sender must wait.
 	bufferBytes = 1 << 20
+	// keptPackets is how many an idle direction keeps room for.
+	keptPackets = 4
 	// firstRoundBytes is TCP's initial window of ten segments.
 	firstRoundBytes = 14_600
 	// halfOpenTime is how long a server is left with a connection that broke silently.
 	halfOpenTime = 2 * time.Minute
 )
 
-// A conn is the device's end of a connection through a line. It has one goroutine while it is idle.
+// A conn is the device's end of a connection through a line.
 type conn struct {
 	net.Conn // to the server
+	far      farEnd
 	line     *Line
 	spell    *spell
 	up, down direction
 	closed   context.Context // by the device
 	close    context.CancelFunc
 	unread   []byte
+}
+
+// A farEnd moves a conn's bytes to and from the server, and keeps its time.
+type farEnd interface {
+	// listen has what the server sends given to the conn from now on.
+	listen(*conn)
+	// alarm calls the direction's ring at a time, or soon after.
+	alarm(*direction, time.Time)
+	// offer returns how many of the bytes the server has taken. If it has gone, the device hears of that the other way.
+	offer([]byte) int
+}
+
+// A plainEnd is any connection, served by a goroutine and timers.
+type plainEnd struct{ net.Conn }
+
+func (e plainEnd) listen(c *conn) {
+	go func() {
+		buffer := make([]byte, c.down.packetBytes())
+		for {
+			n, err := e.Read(buffer)
+			if n > 0 && !c.down.send(buffer[:n], true) {
+				return
+			}
+			if err != nil {
+				c.down.send(nil, false)
+				return
+			}
+		}
+	}()
+}
+
+func (plainEnd) alarm(d *direction, at time.Time) { time.AfterFunc(time.Until(at), d.ring) }
+
+func (e plainEnd) offer(b []byte) int {
+	_, _ = e.Write(b)
+	return len(b)
 }
 
 type packet struct {
@@ -41,6 +81,7 @@ type packet struct {
 
 // A direction is the packets on their way to one end.
 type direction struct {
+	conn    *conn
 	kbit    float64
 	free    *time.Time // guarded by Line.mu, like the round
 	carried *atomic.Int64
@@ -49,24 +90,28 @@ type direction struct {
 	roundEnds             time.Time
 	roundBytes, roundUsed int
 
-	mu       sync.Mutex
-	changed  sync.Cond
-	packets  []packet
-	bytes    int
-	carrying bool // a goroutine is delivering the packets
-	ended    bool
+	mu      sync.Mutex
+	changed sync.Cond
+	packets []packet // of which the first few have been delivered
+	first   int
+	bytes   int
+	armed   bool // an alarm is set or, on the way up, is being acted on
+	ended   bool
 }
 
 func newConn(l *Line, s *spell, raw net.Conn) *conn {
 	c := &conn{
-		Conn: raw, line: l, spell: s,
+		Conn: raw, far: plainEnd{raw}, line: l, spell: s,
 		up:   direction{kbit: cmp.Or(l.KbitUp, l.Kbit), free: &l.upFree, carried: &l.sent},
 		down: direction{kbit: cmp.Or(l.KbitDown, l.Kbit), free: &l.downFree, carried: &l.received},
 	}
-	c.up.changed.L, c.down.changed.L = &c.up.mu, &c.down.mu
+	if far, ok := raw.(farEnd); ok {
+		c.far = far
+	}
+	c.up.conn, c.down.conn, c.up.changed.L, c.down.changed.L = c, c, &c.up.mu, &c.down.mu
 	c.closed, c.close = context.WithCancel(context.Background())
 	context.AfterFunc(s.over, c.cut)
-	go c.listen()
+	c.far.listen(c)
 	return c
 }
 
@@ -129,99 +174,145 @@ func (d *direction) slowStart(start time.Time, size int, roundTrip time.Duration
 	return start
 }
 
-// send waits for room and queues a packet. It reports false once the direction has ended.
-func (c *conn) send(d *direction, data []byte) bool {
+// send queues a copy of some bytes, or the end of the stream for nil. It reports false once the direction has ended.
+func (d *direction) send(data []byte, waitsForRoom bool) bool {
+	line, rest, size := d.conn.line, bytes.Clone(data), d.packetBytes()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for d.bytes >= bufferBytes && !d.ended && data != nil {
-		d.changed.Wait()
+	for {
+		for waitsForRoom && d.bytes >= bufferBytes && !d.ended {
+			d.changed.Wait()
+		}
+		if d.ended || waitsForRoom && d.conn.closed.Err() != nil {
+			return false
+		}
+		n := min(size, len(rest))
+		left := line.schedule(d, n)
+		d.packets, d.bytes = append(d.packets, packet{rest[:n], left, left.Add(line.travel())}), d.bytes+n
+		if d.arm(); n == len(rest) {
+			return true
+		}
+		rest = rest[n:]
 	}
-	if d.ended {
-		return false
-	}
-	left := c.line.schedule(d, len(data))
-	d.packets, d.bytes = append(d.packets, packet{data, left, left.Add(c.line.travel())}), d.bytes+len(data)
-	if d.changed.Broadcast(); d == &c.up && !d.carrying {
-		d.carrying = true
-		go c.carry()
-	}
-	return true
 }
 
-// receive waits for the next packet to arrive. It returns nil at the end of the stream, or if ctx ends.
-func (c *conn) receive(ctx context.Context, d *direction) []byte {
-	d.mu.Lock()
-	for len(d.packets) == 0 && !d.ended {
-		d.changed.Wait()
+// arm sets an alarm for the next packet, unless there is one. The caller holds d.mu, as for the next two.
+func (d *direction) arm() {
+	if !d.armed && len(d.packets) > 0 {
+		d.armed = true
+		d.conn.far.alarm(d, d.packets[d.first].arrives)
 	}
-	var next packet
-	if !d.ended {
-		next = d.packets[0]
+}
+
+// arrived returns the next packet, if it has arrived before the link broke.
+func (d *direction) arrived() (next packet, ok bool) {
+	if len(d.packets) == 0 || d.conn.spell.over.Err() != nil {
+		return packet{}, false
 	}
-	d.mu.Unlock()
-	arrived := sleep(ctx, c.spell.over, next.arrives)
+	next = d.packets[d.first]
+	late := time.Since(next.arrives)
+	d.conn.line.wasLate(late)
+	return next, late >= 0
+}
+
+// take counts so many bytes of the next packet as delivered.
+func (d *direction) take(n int) {
+	if d.bytes >= bufferBytes {
+		d.changed.Broadcast()
+	}
+	d.bytes -= n
+	d.carried.Add(int64(n))
+	if next := &d.packets[d.first]; n < len(next.data) {
+		next.data = next.data[n:]
+		return
+	}
+	d.packets[d.first] = packet{}
+	if d.first++; d.first == len(d.packets) && cap(d.packets) > keptPackets {
+		d.packets, d.first = nil, 0
+	} else if 2*d.first >= len(d.packets) {
+		d.packets, d.first = slices.Delete(d.packets, 0, d.first), 0
+	}
+}
+
+// ring is the alarm going off. It wakes the device, or delivers to the server all that has arrived.
+func (d *direction) ring() {
+	c := d.conn
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !arrived || d.ended || next.data == nil {
-		return nil
+	if d == &c.down {
+		d.armed = false
+		d.changed.Broadcast()
+		return
 	}
-	if d.packets[0], d.packets, d.bytes = (packet{}), d.packets[1:], d.bytes-len(next.data); len(d.packets) == 0 {
-		d.packets = nil
+	for next, ok := d.arrived(); ok; next, ok = d.arrived() {
+		if next.data == nil {
+			d.packets, d.first, d.ended = nil, 0, true
+			d.changed.Broadcast()
+			c.Conn.Close()
+			return
+		}
+		d.mu.Unlock()
+		n := c.far.offer(next.data)
+		if d.mu.Lock(); d.ended {
+			return
+		}
+		if d.take(n); n < len(next.data) { // the wait for room is the server's lateness, and not ours
+			d.holdUntil(time.Now().Add(time.Millisecond))
+		}
 	}
-	d.carried.Add(int64(len(next.data)))
-	d.changed.Broadcast()
-	return next.data
+	if c.spell.over.Err() == nil {
+		d.armed = false
+		d.arm()
+	}
+}
+
+// holdUntil lets no packet arrive before a time. The caller holds d.mu.
+func (d *direction) holdUntil(at time.Time) {
+	for i := d.first; i < len(d.packets) && d.packets[i].arrives.Before(at); i++ {
+		d.packets[i].arrives = at
+	}
+}
+
+// receive waits for the next packet to reach the device. It returns nil at the end of the stream.
+func (d *direction) receive() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for !d.ended && d.conn.spell.over.Err() == nil {
+		if next, ok := d.arrived(); !ok {
+			d.arm()
+			d.changed.Wait()
+		} else if next.data == nil {
+			break
+		} else {
+			d.take(len(next.data))
+			return next.data
+		}
+	}
+	return nil
+}
+
+func (d *direction) isFull() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.bytes >= bufferBytes && !d.ended
 }
 
 // end loses the packets, of which those that had been transmitted by then still count.
 func (d *direction) end(at time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, p := range d.packets {
+	for _, p := range d.packets[d.first:] {
 		if !p.left.After(at) {
 			d.carried.Add(int64(len(p.data)))
 		}
 	}
-	d.packets, d.ended = nil, true
+	d.packets, d.first, d.ended = nil, 0, true
 	d.changed.Broadcast()
-}
-
-// carry delivers to the server for as long as there are packets.
-func (c *conn) carry() {
-	for more := true; more; {
-		data := c.receive(context.Background(), &c.up)
-		if data == nil {
-			if c.up.end(time.Now()); c.spell.over.Err() == nil {
-				c.Conn.Close()
-			}
-			return
-		}
-		_, _ = c.Conn.Write(data) // if the server has gone, the device hears of it the other way
-		c.up.mu.Lock()
-		more = len(c.up.packets) > 0
-		c.up.carrying = more
-		c.up.mu.Unlock()
-	}
-}
-
-// listen takes what the server sends.
-func (c *conn) listen() {
-	buffer := make([]byte, c.down.packetBytes())
-	for {
-		n, err := c.Conn.Read(buffer)
-		if n > 0 && !c.send(&c.down, bytes.Clone(buffer[:n])) {
-			return
-		}
-		if err != nil {
-			c.send(&c.down, nil)
-			return
-		}
-	}
 }
 
 func (c *conn) Read(b []byte) (int, error) {
 	if len(c.unread) == 0 {
-		c.unread = c.receive(c.closed, &c.down)
+		c.unread = c.down.receive()
 	}
 	if len(c.unread) > 0 {
 		n := copy(b, c.unread)
@@ -235,8 +326,8 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) Write(b []byte) (int, error) {
-	for rest, size := b, c.up.packetBytes(); len(rest) > 0 && c.closed.Err() == nil; rest = rest[min(size, len(rest)):] {
-		c.send(&c.up, bytes.Clone(rest[:min(size, len(rest))]))
+	if len(b) > 0 && c.closed.Err() == nil {
+		c.up.send(b, true)
 	}
 	if err := c.failure(); err != nil {
 		return 0, err
@@ -259,7 +350,7 @@ func (c *conn) Close() error {
 	if c.closed.Err() == nil {
 		c.close()
 		c.down.end(time.Now())
-		c.send(&c.up, nil)
+		c.up.send(nil, false)
 	}
 	return nil
 }

@@ -73,6 +73,9 @@ type Line struct {
 	outages  time.Duration // after the spells before that
 	upFree   time.Time
 	downFree time.Time // when each direction has sent all that it has been given
+	// late is how long something that was due has waited for this process, up to lateUntil.
+	late      time.Duration
+	lateUntil time.Time
 }
 
 // A spell is a time for which the link is up, and the outage after it.
@@ -111,6 +114,26 @@ func (l *Line) TransferTime(up, down int) time.Duration {
 	return outages + max(transmission(up, cmp.Or(l.KbitUp, l.Kbit)), transmission(down, cmp.Or(l.KbitDown, l.Kbit)))
 }
 
+// Lateness returns for how long this process has kept the line waiting: bytes that had arrived were not yet taken, or the
+// server's were not yet noticed. Waits that overlap count once, and the first 2 ms of each are left out.
+func (l *Line) Lateness() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.late
+}
+
+// wasLate takes note of a wait that has just ended.
+func (l *Line) wasLate(by time.Duration) {
+	const grace = 2 * time.Millisecond // which timers take on an idle machine
+	if by <= grace {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.late, l.lateUntil = l.late+min(by-grace, now.Sub(l.lateUntil)), now
+}
+
 func transmission(bytes int, kbit float64) time.Duration {
 	if kbit <= 0 {
 		return 0
@@ -120,8 +143,9 @@ func transmission(bytes int, kbit float64) time.Duration {
 
 // Dial connects through the line.
 func (l *Line) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	s := l.present()
-	if s.over.Err() == nil && sleep(ctx, s.over, time.Now().Add(l.RoundTrip)) {
+	s, opens := l.present(), time.Now().Add(l.RoundTrip)
+	if s.over.Err() == nil && sleep(ctx, s.over, opens) {
+		l.wasLate(time.Since(opens))
 		raw, err := l.dial(ctx, network, address)
 		if err != nil {
 			return nil, err

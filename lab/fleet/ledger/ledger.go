@@ -24,8 +24,8 @@ import (
 const (
 	// minRemembered is the fewest edits in a run whose digest is worth keeping for good.
 	minRemembered = 8
-	// A space with crowdWriters also keeps the digests of about recentChanges of its last changes, however short.
-	crowdWriters, recentChanges = 128, 1 << 13
+	// A space also keeps the digests of about so many of its last changes, however short. One with crowdWriters keeps more.
+	recentChanges, crowdChanges, crowdWriters = 1 << 6, 1 << 13, 128
 )
 
 // Config describes a space.
@@ -44,8 +44,8 @@ type Config struct {
 // A Ledger is safe for concurrent use.
 type Ledger struct {
 	Config
-	// recent is nil unless the space has a crowd. It has digests as in runs, by position, which followers read without the lock.
-	recent atomic.Pointer[[recentChanges]atomic.Uint64]
+	// recent has digests as in runs, by position, which followers read without the lock.
+	recent atomic.Pointer[[]atomic.Uint64]
 
 	mu      sync.Mutex
 	writers map[string]*Writer // by author
@@ -91,7 +91,9 @@ type edit struct {
 
 // New returns the ledger of a space.
 func New(config Config) *Ledger {
-	return &Ledger{Config: config, writers: map[string]*Writer{}, runs: map[uint64]bool{}, deleted: map[lens.Key]bool{}}
+	l := &Ledger{Config: config, writers: map[string]*Writer{}, runs: map[uint64]bool{}, deleted: map[lens.Key]bool{}}
+	l.recent.Store(new(make([]atomic.Uint64, recentChanges)))
+	return l
 }
 
 // Writer adds a device, which must be launched before it edits.
@@ -100,7 +102,7 @@ func (l *Ledger) Writer(author string) *Writer {
 	defer l.mu.Unlock()
 	l.writers[author] = &Writer{ledger: l, author: author}
 	if len(l.writers) == crowdWriters {
-		l.recent.Store(new([recentChanges]atomic.Uint64))
+		l.recent.Store(new(make([]atomic.Uint64, crowdChanges)))
 	}
 	return l.writers[author]
 }
@@ -217,21 +219,15 @@ var entries = sync.Pool{New: func() any { return new(wire.Entry) }}
 
 // Saw decodes and checks a change that a follower got, and fails if it cannot be decoded. A run of
 // edits that has the very bytes which another follower got is not decoded again.
-func (l *Ledger) Saw(change *wire.Change) error {
+// If it is decoded, each entry is also given to read, unless that is nil.
+func (l *Ledger) Saw(change *wire.Change, read func(*wire.Entry)) error {
 	stamp := xxh3.HashString(change.Author) + change.Writer + uint64(change.Version)<<20 + change.Seq
-	recent := l.recent.Load()
-	if recent == nil && change.Edits.Count < minRemembered {
-		return l.check(change, stamp, 0)
-	}
-	run := digestOf(change, stamp)
-	if recent == nil {
-		return l.check(change, stamp, run)
-	}
-	checked := &recent[change.Position%recentChanges]
+	recent, run := *l.recent.Load(), digestOf(change, stamp)
+	checked := &recent[change.Position%uint64(len(recent))]
 	if checked.Load() == run {
 		return nil
 	}
-	err := l.check(change, stamp, run)
+	err := l.check(change, stamp, run, read)
 	if err == nil {
 		checked.Store(run)
 	}
@@ -239,7 +235,7 @@ func (l *Ledger) Saw(change *wire.Change) error {
 }
 
 // check decodes and checks a change, unless it is a long run whose digest is known.
-func (l *Ledger) check(change *wire.Change, stamp, run uint64) error {
+func (l *Ledger) check(change *wire.Change, stamp, run uint64, read func(*wire.Entry)) error {
 	entry := entries.Get().(*wire.Entry)
 	defer entries.Put(entry)
 	l.mu.Lock()
@@ -252,6 +248,9 @@ func (l *Ledger) check(change *wire.Change, stamp, run uint64) error {
 	}
 	var scratch []byte
 	err := change.Each(nil, entry, func(e *wire.Entry) error {
+		if read != nil {
+			read(e)
+		}
 		place := l.place(e.Stamp.Position)
 		if place == 0 {
 			return nil

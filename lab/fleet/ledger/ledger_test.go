@@ -75,7 +75,7 @@ func (s *story) play() (broken []string, audit Audit) {
 		w.Made(&edits[i], s.bodies[i], i+1 != s.invalid)
 	}
 	for _, change := range slices.Concat(s.feeds[:]...) {
-		if err := l.Saw(&change); err != nil {
+		if err := l.Saw(&change, nil); err != nil {
 			l.Fail("P2", "%v", err)
 		}
 	}
@@ -157,8 +157,8 @@ func TestARunThatDiffersFromTheOneCheckedIsCheckedToo(t *testing.T) {
 	for name, second := range map[string]*wire.Change{"the same": run(1, "b"), "another body": run(1, "c"), "another place": run(2, "b")} {
 		failed := false
 		l := New(Config{Base: base, Shared: true, Fail: func(string, string, ...any) { failed = true }})
-		must.Do(t, l.Saw(run(1, "b")))
-		if must.Do(t, l.Saw(second)); failed == (name == "the same") {
+		must.Do(t, l.Saw(run(1, "b"), nil))
+		if must.Do(t, l.Saw(second, nil)); failed == (name == "the same") {
 			t.Errorf("%s: failed is %v", name, failed)
 		}
 	}
@@ -171,7 +171,7 @@ func BenchmarkSaw(b *testing.B) {
 	l := New(Config{Base: base, Shared: true})
 	b.ReportAllocs()
 	for b.Loop() {
-		must.Do(b, l.Saw(&change))
+		must.Do(b, l.Saw(&change, nil))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(500*b.N), "ns/edit")
 }

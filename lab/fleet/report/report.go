@@ -122,6 +122,7 @@ type Slowest struct {
 	Edits   int     `json:"edits"`
 	At      float64 `json:"at_s"` // its scheduled first attempt
 	Millis  float64 `json:"ms"`
+	Late    float64 `json:"generator_late_ms"` // see [Timeline]
 }
 
 // A Stall is a time for which a group had a push waiting, and gave no verdict to anyone.

@@ -81,11 +81,20 @@ func TestATargetHoldsEachDeviceToItsOwnLimit(t *testing.T) {
 		parts := []*Report{part(t, 0, 1, 1, 0), part(t, 1, 1, 1, 0)}
 		parts[0].Targets, parts[1].Targets = []Target{{Goal: c.goal}}, []Target{{Goal: c.goal}}
 		for range c.others {
-			parts[0].Targets[0].Record(10, 0, false)
+			parts[0].Targets[0].Record(10, 0, 0, false)
 		}
-		parts[1].Targets[0].Record(c.took, c.transfer, c.cutShort)
+		parts[1].Targets[0].Record(c.took, c.transfer, 0, c.cutShort)
 		if all, err := Merge(parts); err != nil || all.Targets[0].Met != c.met || all.Targets[0].Devices != int64(c.others+1) {
 			t.Errorf("%s: %v, %v", name, all, err)
 		}
+	}
+}
+
+func TestTheGeneratorsLatenessIsShownAndExcusesNothing(t *testing.T) {
+	r := Report{Targets: []Target{{Goal: Goal{P99: 1000}}}}
+	r.Targets[0].Record(3000, 0, 2500, false)
+	r.Targets[0].Record(700, 0, 0, false)
+	if r.Summarize(); r.Targets[0].Met || r.Targets[0].SyncedP99 != 3000 || r.Targets[0].PromptP99 != 700 {
+		t.Errorf("%+v", r.Targets[0])
 	}
 }

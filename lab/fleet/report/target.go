@@ -28,14 +28,17 @@ type Target struct {
 	// OfLimit is the p99 of each device's time as a percentage of its own limit.
 	OfLimit float64 `json:"p99_percent_of_limit"`
 	Met     bool    `json:"met"`
+	// PromptP99 is the p99 of each device's time less the generator's own lateness. It judges nothing.
+	PromptP99 float64 `json:"synced_less_lateness_p99_ms"`
 
-	Times    []float32 `json:"synced_ms"` // of each device that finished
-	Percents []float32 `json:"percents_of_limit"`
+	Times       []float32 `json:"synced_ms"` // of each device that finished
+	PromptTimes []float32 `json:"synced_less_lateness_ms"`
+	Percents    []float32 `json:"percents_of_limit"`
 }
 
 // Record counts a device, whose time may be [Never]. If it was cut short, the times are those until then. That is
 // a fair sample of a limit that grows with the transfer time, and against any other limit the device is unfinished.
-func (t *Target) Record(took, transfer float64, cutShort bool) {
+func (t *Target) Record(took, transfer, late float64, cutShort bool) {
 	if cutShort {
 		t.CutShort++
 	}
@@ -44,16 +47,20 @@ func (t *Target) Record(took, transfer float64, cutShort bool) {
 		return
 	}
 	t.Times, t.Percents = append(t.Times, float32(took)), append(t.Percents, float32(100*took/(t.P99+t.Transfer*transfer)))
+	t.PromptTimes = append(t.PromptTimes, float32(took-late))
 }
 
 func (t *Target) add(part Target) {
 	t.Unfinished, t.CutShort = t.Unfinished+part.Unfinished, t.CutShort+part.CutShort
 	t.Times, t.Percents = append(t.Times, part.Times...), append(t.Percents, part.Percents...)
+	t.PromptTimes = append(t.PromptTimes, part.PromptTimes...)
 }
 
 func (t *Target) summarize() {
 	slices.Sort(t.Times)
 	slices.Sort(t.Percents)
+	slices.Sort(t.PromptTimes)
+	t.PromptP99 = nearestRank(t.PromptTimes, t.Unfinished, 0.99)
 	t.Devices, t.OfLimit = int64(len(t.Times))+t.Unfinished, nearestRank(t.Percents, t.Unfinished, 0.99)
 	synced := func(quantile float64) float64 { return nearestRank(t.Times, t.Unfinished, quantile) }
 	t.SyncedP50, t.SyncedP99, t.SyncedMax = synced(0.5), synced(0.99), synced(1)
@@ -68,8 +75,9 @@ func (t *Target) describe() string {
 	if t.Met {
 		verdict = "met"
 	}
-	return fmt.Sprintf("%s: %s, with %s of %s devices within their limit; p50 %s, p99 %s, slowest %s; %s cut short", t.Name, verdict,
-		count(t.within()), count(t.Devices), millis(t.SyncedP50), millis(t.SyncedP99), millis(t.SyncedMax), count(t.CutShort))
+	return fmt.Sprintf("%s: %s, with %s of %s devices within their limit; p50 %s, p99 %s (%s less the generator's lateness), slowest %s; %s cut short",
+		t.Name, verdict,
+		count(t.within()), count(t.Devices), millis(t.SyncedP50), millis(t.SyncedP99), millis(t.PromptP99), millis(t.SyncedMax), count(t.CutShort))
 }
 
 func (t *Target) within() (devices int) {

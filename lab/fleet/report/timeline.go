@@ -9,6 +9,7 @@ type Timeline struct {
 	Edits  int     `json:"edits"`
 	At     float64 `json:"at_s"` // its scheduled first attempt
 	Millis float64 `json:"ms"`
+	Late   float64 `json:"generator_late_ms"` // the part of that time which was the generator's own lateness
 	Steps  []Step  `json:"steps"`
 }
 

@@ -47,7 +47,7 @@ func (e *Editor) show(h *Hand, op *lens.Op, created *creation) {
 		}
 		return
 	}
-	r.Cells = appendWrites(r.Cells, e.firstWrites(h, op.Key))
+	r.Cells = appendWrites(r.Cells, e.firstWrites(h, op))
 	r.Cells, op.Seen.Cursor.Position = h.Memory.appendCells(r.Cells, op.Key, op.Seen.Cursor.Position)
 	for _, p := range h.pendingOn(op.Key) {
 		r.Cells = append(r.Cells, lens.Cell{Stamp: lens.Stamp{Position: lens.PendingPosition}, Set: p.Set})
@@ -89,14 +89,18 @@ func (e *Editor) shown(h *Hand, id string, s *lens.Slot) any {
 	return t.FoldField(s, t.Started(s, id, &e.record, nil))[s.Index].Value
 }
 
-// firstWrites makes one of a space's first records again.
-func (e *Editor) firstWrites(h *Hand, key lens.Key) []lens.Write {
+// firstWrites makes one of a space's first records again, as far as the bases of an op depend on it.
+func (e *Editor) firstWrites(h *Hand, op *lens.Op) []lens.Write {
 	if e.seeder == nil {
 		e.seeder = NewEditor()
 	}
 	m := h.Model
+	e.needed = append(e.needed[:0], lens.DeletedSlot) // so that it is never nil
+	for _, w := range op.Writes {
+		e.needed = append(e.needed, m.inputs[w.Slot]...)
+	}
 	e.seeder.reset()
-	e.seeder.seedRecord(m, h.Memory.space, m.shapes[m.Seeder.Number].tables[key.Table], seededIndex(key.ID))
+	e.seeder.seedRecord(m, h.Memory.space, m.shapes[m.Seeder.Number].tables[op.Table], seededIndex(op.ID), e.needed)
 	return e.seeder.writes
 }
 
@@ -110,6 +114,17 @@ func (e *Editor) correct(old, fresh value.Raw) value.Raw {
 	}
 	words[i] = others[i]
 	return encode(strings.Join(words, " "))
+}
+
+// inputsOf returns the slots on which the value of one depends: through lenses, and through formulas.
+func (m *Model) inputsOf(slot schema.Slot) (inputs []schema.Slot) {
+	for todo := []*lens.Slot{m.translator.Slot(slot)}; len(todo) > 0; todo = todo[1:] {
+		if s := todo[0]; s != nil && !slices.Contains(inputs, s.ID) {
+			sources, _ := m.translator.Sources(s)
+			inputs, todo = append(inputs, s.ID), slices.Concat(todo, s.Field(), sources)
+		}
+	}
+	return inputs
 }
 
 // encode is for what came from a value, or is text.

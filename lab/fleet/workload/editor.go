@@ -28,6 +28,9 @@ const (
 	revisit = 0.5
 )
 
+// Edition rises whenever a space's first records come to be made differently.
+const Edition = 2
+
 var deletion = lens.Write{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.True}, Base: value.MakeDiff(lens.False, lens.True)}
 
 // An Editor makes edits. It reuses its memory, so it serves one goroutine, and each edit is good
@@ -45,6 +48,7 @@ type Editor struct {
 
 	seeder *Editor // makes first records again
 	record lens.Record
+	needed []schema.Slot
 }
 
 // NewEditor returns an editor.
@@ -175,7 +179,7 @@ func (e *Editor) Seed(m *Model, space string, seq uint64) *wire.Edit {
 			continue
 		}
 		for ; index < t.stock.count && len(e.edit.Ops) < m.perSeedEdit(); index++ {
-			e.seedRecord(m, xxh3.HashString(space), t, index)
+			e.seedRecord(m, xxh3.HashString(space), t, index, nil)
 		}
 		if index -= t.stock.count; index < 0 {
 			break
@@ -185,10 +189,13 @@ func (e *Editor) Seed(m *Model, space string, seq uint64) *wire.Edit {
 }
 
 // seedRecord adds the create of one of a space's first records. It depends on nothing but its arguments.
-func (e *Editor) seedRecord(m *Model, space uint64, t *table, index int) {
-	e.source.Seed(space+uint64(t.slot), uint64(index+1)*golden)
-	e.create(m, t, e.seededID(index), func(parent schema.Slot) string {
-		return e.seededID(index % m.stocks[parent].count)
+// Each field has random numbers of its own, so the create can be limited to some slots, unless those are nil.
+func (e *Editor) seedRecord(m *Model, space uint64, t *table, index int, only []schema.Slot) {
+	e.create(m, t, e.seededID(index), only, func(f *field) string {
+		if e.source.Seed(space+uint64(f.slot)*golden, uint64(index+1)*golden); f.parent == 0 {
+			return ""
+		}
+		return e.seededID(index % m.stocks[f.parent].count)
 	})
 }
 
@@ -262,8 +269,11 @@ func (e *Editor) update(h *Hand, t *table, id string) {
 
 func (e *Editor) createFresh(h *Hand, t *table) {
 	id := string(appendHex([]byte{createdMark}, rand.Uint64(), idBytes-1)) // not seeded: each run's are new
-	e.create(h.Model, t, id, func(parent schema.Slot) string {
-		return e.pick(h, parent, func() int { return e.choose(h, h.Model.stocks[parent]) })
+	e.create(h.Model, t, id, nil, func(f *field) string {
+		if f.parent == 0 {
+			return ""
+		}
+		return e.pick(h, f.parent, func() int { return e.choose(h, h.Model.stocks[f.parent]) })
 	})
 	// Only a record with no parent is revisited.
 	updatable := len(t.lensed) + len(t.plain)
@@ -276,28 +286,34 @@ func (e *Editor) createFresh(h *Hand, t *table) {
 	}
 }
 
-func (e *Editor) create(m *Model, t *table, id string, parentIn func(schema.Slot) string) {
+// create adds a create, with only some slots unless those are nil. It calls begin before each field, which returns the parent for a link.
+func (e *Editor) create(m *Model, t *table, id string, only []schema.Slot, begin func(*field) (parent string)) {
+	wants := func(f *field) bool { return only == nil || slices.Contains(only, f.slot) }
+	fills := t.filler != nil && wants(t.filler) // which takes the sizes of all the others
 	first, size, filler := len(e.writes), len(id), -1
 	for _, f := range t.fields {
-		set := lens.Set{Slot: f.slot}
-		switch {
-		case f.asRows:
+		if f.asRows || !fills && !wants(f) {
 			continue
+		}
+		set := lens.Set{Slot: f.slot}
+		switch parent := begin(f); {
 		case f.parent != 0:
-			parent := parentIn(f.parent)
 			set.Value = e.value(func(b []byte, _ *rand.Rand) []byte { return frameText(append(b, parent...), len(b)) })
 		case f == t.filler:
 			filler = len(e.writes)
 		default:
 			set.Value = e.value(f.value)
 		}
-		size += len(set.Value)
+		if size += len(set.Value); !wants(f) {
+			continue
+		}
 		if s := m.translator.Slot(f.slot); s.HasItems() {
 			set.Value = encode(items.Derive(s.Def.Type, set.Value.Decode()))
 		}
 		e.writes = append(e.writes, lens.Write{Set: set})
 	}
 	if filler >= 0 {
+		begin(t.filler)
 		e.writes[filler].Value = e.value(func(b []byte, rng *rand.Rand) []byte {
 			start, total := len(b), m.recordBytes(rng)
 			for b = word(b, rng); len(b)-start < total-size; {

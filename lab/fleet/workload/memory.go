@@ -28,9 +28,12 @@ type Memory struct {
 
 	cursor atomic.Uint64 // changes only under the lock
 
-	mu      sync.Mutex
-	records map[recordKey]*past
-	entry   wire.Entry
+	mu sync.Mutex
+	// These have no pointers, since a fleet has millions of records, which each collection would have to visit.
+	records map[recordKey]past
+	// cells are encoded, with no more of their stamps than positions. Readers share these bytes, so none is ever overwritten.
+	cells   []byte
+	encoded []byte
 	scratch lens.Record
 }
 
@@ -44,17 +47,16 @@ func keyOf(key lens.Key) recordKey { return recordKey{key.Table, uint32(seededIn
 
 // A past is the cells that one record has gained, in log order.
 type past struct {
-	// cells are encoded, with no more of their stamps than positions. Readers share these bytes, so none is ever overwritten.
-	cells []byte
+	start, size, room uint32 // in Memory.cells
+	recent            uint32 // how many of the cells have come after since
 	// since is the first position as of which the record can be read, because the cells up to there have been pruned.
-	since  uint64
-	recent int // how many of the cells have come after that
+	since uint64
 }
 
 // NewMemory returns the memory of a space whose log has reached a position. records is the space as of then.
 // It may be nil if the log has only the seed.
 func NewMemory(model *Model, space string, position uint64, records *lens.State) *Memory {
-	m := &Memory{model: model, space: xxh3.HashString(space), records: map[recordKey]*past{}}
+	m := &Memory{model: model, space: xxh3.HashString(space), records: map[recordKey]past{}}
 	m.cursor.Store(position)
 	if records != nil {
 		for key, r := range records.All {
@@ -69,23 +71,31 @@ func (m *Memory) Cursor() uint64 { return m.cursor.Load() }
 
 // Advance reads a change that any follower has been sent, if that is the next. It keeps none of its memory.
 func (m *Memory) Advance(change *wire.Change) error {
-	if change.Last() <= m.Cursor() { // as it is for all followers but the first
+	if !m.Awaits(change) {
 		return nil
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if change.Previous() > m.Cursor() || change.Last() <= m.Cursor() {
-		return nil
-	}
-	return change.Each(nil, &m.entry, func(e *wire.Entry) error {
-		if e.Stamp.Position > m.Cursor() {
-			for step := range e.Steps() {
-				m.install(step)
-			}
-			m.cursor.Store(e.Stamp.Position)
-		}
+	return change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		m.Read(e)
 		return nil
 	})
+}
+
+// Awaits reports whether a change is the next, as it is only for the first follower that gets it.
+func (m *Memory) Awaits(change *wire.Change) bool {
+	cursor := m.Cursor()
+	return change.Previous() <= cursor && cursor < change.Last()
+}
+
+// Read takes each entry of a change that the memory awaits, in order, unless it has been given that meanwhile.
+func (m *Memory) Read(e *wire.Entry) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e.Stamp.Position > m.Cursor() {
+		for step := range e.Steps() {
+			m.install(step)
+		}
+		m.cursor.Store(e.Stamp.Position)
+	}
 }
 
 func (m *Memory) install(step *lens.Step) {
@@ -97,12 +107,13 @@ func (m *Memory) install(step *lens.Step) {
 	}
 	m.scratch = lens.Record{Born: 1, Cells: m.scratch.Cells[:0]}
 	lens.Install(&m.scratch, step)
-	p := m.pastOf(step.Key)
 	for i := range m.scratch.Cells {
-		p.add(&m.scratch.Cells[i], step.Stamp.Position)
+		m.encode(&m.scratch.Cells[i], step.Stamp.Position)
 	}
-	if p.recent >= 2*recentCells {
-		m.prune(step.Key.Table, p)
+	p := m.records[keyOf(step.Key)]
+	p.recent += uint32(len(m.scratch.Cells))
+	if p = m.extend(keyOf(step.Key), p); p.recent >= 2*recentCells {
+		m.prune(keyOf(step.Key), p)
 	}
 }
 
@@ -112,39 +123,68 @@ func (m *Memory) replace(key lens.Key, r *lens.Record, position uint64) {
 		return
 	}
 	delete(m.records, keyOf(key))
+	p := past{since: position}
 	for i := range r.Cells {
 		if c := &r.Cells[i]; c.Position > m.model.SeedEdits() {
-			p := m.pastOf(key)
-			p.add(c, position)
-			p.since = position
+			m.encode(c, position)
+			p.recent++
 		}
+	}
+	if p.recent > 0 {
+		m.extend(keyOf(key), p)
 	}
 }
 
-func (m *Memory) pastOf(key lens.Key) *past {
-	p := m.records[keyOf(key)]
-	if p == nil {
-		p = new(past)
-		m.records[keyOf(key)] = p
+// encode adds a cell to those that the next call of extend stores.
+func (m *Memory) encode(c *lens.Cell, position uint64) {
+	m.encoded = wire.AppendCells(m.encoded, []lens.Cell{{Stamp: lens.Stamp{Position: position}, Set: c.Set, Wide: c.Wide}})
+}
+
+// extend makes p the past of a record, with the cells that have been encoded at its end.
+func (m *Memory) extend(key recordKey, p past) past {
+	size := p.size + uint32(len(m.encoded))
+	if size > p.room {
+		old := m.cellsOf(p)
+		if p.room = size + p.size/2; cap(m.cells)-len(m.cells) < int(p.room) {
+			m.compact(int(p.room))
+		}
+		p.start, m.cells = uint32(len(m.cells)), m.cells[:len(m.cells)+int(p.room)]
+		copy(m.cells[p.start:], old)
 	}
+	copy(m.cells[p.start+p.size:], m.encoded)
+	p.size, m.encoded = size, m.encoded[:0]
+	m.records[key] = p
 	return p
 }
 
-func (p *past) add(c *lens.Cell, position uint64) {
-	p.cells = wire.AppendCells(p.cells, []lens.Cell{{Stamp: lens.Stamp{Position: position}, Set: c.Set, Wide: c.Wide}})
-	p.recent++
+// compact moves the cells that are in use to new memory, with room for at least so many bytes more.
+func (m *Memory) compact(more int) {
+	for _, p := range m.records {
+		more += int(p.room)
+	}
+	cells := make([]byte, 0, more+more/2)
+	for key, p := range m.records {
+		old := m.cellsOf(p)
+		p.start, cells = uint32(len(cells)), cells[:len(cells)+int(p.room)]
+		copy(cells[p.start:], old)
+		m.records[key] = p
+	}
+	m.cells = cells
 }
 
-func (p *past) appendTo(cells []lens.Cell) []lens.Cell {
-	return wire.ReadCells(new(wire.NewReader(wire.Freeze(p.cells))), cells)
+func (m *Memory) cellsOf(p past) []byte { return m.cells[p.start : p.start+p.size] }
+
+func (m *Memory) decode(cells []lens.Cell, p past) []lens.Cell {
+	return wire.ReadCells(new(wire.NewReader(wire.Freeze(m.cellsOf(p)))), cells)
 }
 
 // prune drops what no longer matters from all but the recent cells of a record.
-func (m *Memory) prune(table schema.Slot, p *past) {
-	m.scratch.Cells = p.appendTo(m.scratch.Cells[:0])
+func (m *Memory) prune(key recordKey, p past) {
+	m.scratch.Cells = m.decode(m.scratch.Cells[:0], p)
 	old, recent := m.scratch.Cells[:len(m.scratch.Cells)-recentCells], m.scratch.Cells[len(m.scratch.Cells)-recentCells:]
-	p.since, p.recent = old[len(old)-1].Position, recentCells
-	p.cells = wire.AppendCells(wire.AppendCells(nil, m.model.translator.Prune(table, slices.Clip(old))), recent)
+	p = past{since: old[len(old)-1].Position, recent: recentCells}
+	m.encoded = wire.AppendCells(wire.AppendCells(m.encoded, m.model.translator.Prune(key.table, slices.Clip(old))), recent)
+	m.extend(key, p)
 }
 
 // appendCells appends the cells that a record had gained by a position, and returns that position. If the record is no
@@ -152,10 +192,10 @@ func (m *Memory) prune(table schema.Slot, p *past) {
 func (m *Memory) appendCells(cells []lens.Cell, key lens.Key, position uint64) ([]lens.Cell, uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p := m.records[keyOf(key)]; p != nil {
+	if p, ok := m.records[keyOf(key)]; ok {
 		position = max(position, p.since)
 		before := len(cells)
-		for cells = p.appendTo(cells); len(cells) > before && cells[len(cells)-1].Position > position; {
+		for cells = m.decode(cells, p); len(cells) > before && cells[len(cells)-1].Position > position; {
 			cells = cells[:len(cells)-1]
 		}
 	}

@@ -34,6 +34,7 @@ type Model struct {
 	links      map[schema.Slot]schema.Slot // the parent's table, for every link of every version
 	lensed     map[schema.Slot]bool
 	texts      map[schema.Slot]template
+	inputs     map[schema.Slot][]schema.Slot // see [Model.inputsOf]
 	shapes     map[uint32]*shape
 }
 
@@ -78,7 +79,7 @@ func NewModel(catalog *schema.Catalog, data scenario.Data, mix scenario.Edits, r
 	m := &Model{
 		data: data, mix: mix, catalog: catalog, Seeder: catalog.Version(data.Version),
 		stocks: map[schema.Slot]*stock{}, links: map[schema.Slot]schema.Slot{}, lensed: map[schema.Slot]bool{},
-		texts: map[schema.Slot]template{}, shapes: map[uint32]*shape{},
+		texts: map[schema.Slot]template{}, shapes: map[uint32]*shape{}, inputs: map[schema.Slot][]schema.Slot{},
 	}
 	if m.Seeder == nil {
 		return nil, fmt.Errorf("data.version: version %d is not published", data.Version)
@@ -93,6 +94,11 @@ func NewModel(catalog *schema.Catalog, data scenario.Data, mix scenario.Edits, r
 	}
 	for _, v := range catalog.Versions() {
 		m.shapes[v.Number] = m.shapeOf(v)
+		for _, t := range m.shapes[v.Number].tables {
+			for _, f := range t.fields {
+				m.inputs[f.slot] = m.inputsOf(f.slot)
+			}
+		}
 	}
 	for slot := range m.stocks {
 		if m.shapes[data.Version].tables[slot] == nil {
