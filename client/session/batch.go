@@ -1,6 +1,9 @@
 package session
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -52,6 +55,9 @@ func (b *Batch) Add(head *wire.Run, body string) bool {
 		run := *head
 		run.Edits, b.start = wire.Edits{}, len(b.rows)
 		b.runs = append(b.runs, run)
+	}
+	if need := len(body) + binary.MaxVarintLen32; cap(b.rows)-len(b.rows) < need { // append would copy a backlog a dozen times
+		b.rows = slices.Grow(b.rows, max(need, len(b.rows)))
 	}
 	b.rows = wire.AppendString(b.rows, body)
 	b.edits++

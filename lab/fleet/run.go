@@ -77,6 +77,8 @@ type Options struct {
 	Progress io.Writer
 	// Began, if it is set, is called as the timed phase begins. It must not block.
 	Began func()
+	// Reserve, if it is set, is told about how many bytes of garbage are to come, once the fleet is prepared. It should collect what there is.
+	Reserve func(garbage int64)
 }
 
 // A run is one worker's part of a scenario.
@@ -239,6 +241,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.Reserve != nil {
+		r.Reserve(r.expectedGarbage())
+	}
 	if r.Meeting != "" { // or one worker could find the debt paid while another is still adding to it
 		if _, err := r.meet(ctx, "connected"); err != nil {
 			return err
@@ -260,10 +265,21 @@ func (r *run) prepare(ctx context.Context) error {
 	return err
 }
 
+// expectedGarbage is a rough figure for the warm-up and the timed phase.
+func (r *run) expectedGarbage() (bytes int64) {
+	const perEdit, perLiveEdit, perReturn, perRecord = 3 << 10, 6 << 10, 256 << 10, 512
+	s := r.scenario
+	for _, d := range r.devices[r.staying:] {
+		if bytes += perReturn + perEdit*int64(d.backlog); d.empty || d.wave.Absence >= longAbsence {
+			bytes += perRecord * int64(d.crew.space.model.Records)
+		}
+	}
+	return bytes + int64(perLiveEdit*s.Live.Rate*(s.Warmup+s.Duration).Seconds())/int64(r.Workers)
+}
+
 // play runs the warm-up and the timed phase, and waits for folding to be paid.
 func (r *run) play(ctx context.Context, riders riders) error {
 	s := r.scenario
-	runtime.GC() // so that preparing's garbage is not collected on the clock
 	if r.Meeting != "" {
 		var err error
 		if r.StartAt, err = r.meet(ctx, "prepared"); err != nil {

@@ -35,7 +35,7 @@ type conn struct {
 	up, down direction
 	closed   context.Context // by the device
 	close    context.CancelFunc
-	unread   []byte
+	unread   packet
 }
 
 // A farEnd moves a conn's bytes to and from the server, and keeps its time.
@@ -77,6 +77,25 @@ func (e plainEnd) offer(b []byte) int {
 type packet struct {
 	data          []byte // nil for the end of the stream
 	left, arrives time.Time
+	buffer        *[maxPacketBytes]byte // that holds the data, unless it is short
+}
+
+// Most bytes travel in full packets, which would be much of a fleet's garbage.
+var buffers = sync.Pool{New: func() any { return new([maxPacketBytes]byte) }}
+
+func packetOf(data []byte) packet {
+	if len(data) < maxPacketBytes/8 {
+		return packet{data: bytes.Clone(data)}
+	}
+	buffer := buffers.Get().(*[maxPacketBytes]byte)
+	return packet{data: append(buffer[:0], data...), buffer: buffer}
+}
+
+// free is for a packet whose data has all been delivered.
+func (p packet) free() {
+	if p.buffer != nil {
+		buffers.Put(p.buffer)
+	}
 }
 
 // A direction is the packets on their way to one end.
@@ -176,7 +195,7 @@ func (d *direction) slowStart(start time.Time, size int, roundTrip time.Duration
 
 // send queues a copy of some bytes, or the end of the stream for nil. It reports false once the direction has ended.
 func (d *direction) send(data []byte, waitsForRoom bool) bool {
-	line, rest, size := d.conn.line, bytes.Clone(data), d.packetBytes()
+	line, rest, size := d.conn.line, data, d.packetBytes()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for {
@@ -187,8 +206,10 @@ func (d *direction) send(data []byte, waitsForRoom bool) bool {
 			return false
 		}
 		n := min(size, len(rest))
-		left := line.schedule(d, n)
-		d.packets, d.bytes = append(d.packets, packet{rest[:n], left, left.Add(line.travel())}), d.bytes+n
+		next := packetOf(rest[:n])
+		next.left = line.schedule(d, n)
+		next.arrives = next.left.Add(line.travel())
+		d.packets, d.bytes = append(d.packets, next), d.bytes+n
 		if d.arm(); n == len(rest) {
 			return true
 		}
@@ -258,6 +279,8 @@ func (d *direction) ring() {
 		}
 		if d.take(n); n < len(next.data) { // the wait for room is the server's lateness, and not ours
 			d.holdUntil(time.Now().Add(time.Millisecond))
+		} else {
+			next.free()
 		}
 	}
 	if c.spell.over.Err() == nil {
@@ -273,8 +296,8 @@ func (d *direction) holdUntil(at time.Time) {
 	}
 }
 
-// receive waits for the next packet to reach the device. It returns nil at the end of the stream.
-func (d *direction) receive() []byte {
+// receive waits for the next packet to reach the device. It has no data at the end of the stream.
+func (d *direction) receive() packet {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for !d.ended && d.conn.spell.over.Err() == nil {
@@ -285,10 +308,10 @@ func (d *direction) receive() []byte {
 			break
 		} else {
 			d.take(len(next.data))
-			return next.data
+			return next
 		}
 	}
-	return nil
+	return packet{}
 }
 
 func (d *direction) isFull() bool {
@@ -311,12 +334,15 @@ func (d *direction) end(at time.Time) {
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	if len(c.unread) == 0 {
+	if len(c.unread.data) == 0 {
 		c.unread = c.down.receive()
 	}
-	if len(c.unread) > 0 {
-		n := copy(b, c.unread)
-		c.unread = c.unread[n:]
+	if len(c.unread.data) > 0 {
+		n := copy(b, c.unread.data)
+		if c.unread.data = c.unread.data[n:]; len(c.unread.data) == 0 {
+			c.unread.free()
+			c.unread = packet{}
+		}
 		return n, nil
 	}
 	if c.spell.over.Err() != nil && c.spell.silent {

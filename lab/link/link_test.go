@@ -30,7 +30,9 @@ func eachWay(t *testing.T, shape link.Link, serve func(net.Conn), test func(t *t
 					}()
 				}
 			}()
-			test(t, func() net.Conn { return must.Get(shape.Line(1, dial).Dial(t.Context(), "tcp", listener.Addr().String())) })
+			test(t, func() net.Conn {
+				return must.Get(shape.Line(1, dial).Dial(t.Context(), "tcp", listener.Addr().String()))
+			})
 		})
 	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -24,7 +25,11 @@ const rowOverhead = 3 + 3*7
 
 // toColumns returns the data and where each column ends, or false if some body cannot be taken apart.
 func toColumns(e Edits) (data string, ends []int, ok bool) {
-	var to [columns][]byte
+	to := columnBuffers.Get().(*[columns][]byte)
+	defer columnBuffers.Put(to)
+	for i := range to {
+		to[i] = to[i][:0]
+	}
 	var last [3]uint64
 	for _, body := range e.All {
 		if body == "" {
@@ -39,7 +44,7 @@ func toColumns(e Edits) (data string, ends []int, ok bool) {
 		ops := r.Count()
 		to[columnShapes] = AppendUint(to[columnShapes], ops+1)
 		for ; ops > 0 && !r.failed; ops-- {
-			opToColumns(&r, &to)
+			opToColumns(&r, to)
 		}
 		if r.Done() != nil {
 			return "", nil, false
@@ -55,6 +60,8 @@ func toColumns(e Edits) (data string, ends []int, ok bool) {
 	}
 	return Freeze(out), ends, true
 }
+
+var columnBuffers = sync.Pool{New: func() any { return new([columns][]byte) }}
 
 // numbers is how many numbers there are. Differences wrap around it, so a clock may go back.
 const numbers = 1 << 53

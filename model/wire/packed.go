@@ -2,7 +2,6 @@ package wire
 
 import (
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"strings"
@@ -163,11 +162,11 @@ func deflate(data string, ends []int) string {
 	start := 0
 	for _, end := range ends {
 		if end-start >= minPackBytes && len(data)-end >= minPackBytes {
-			_, _ = io.WriteString(w, data[start:end])
+			_, _ = w.Write(bytesOf(data[start:end]))
 			_, start = w.Flush(), end
 		}
 	}
-	_, _ = io.WriteString(w, data[start:])
+	_, _ = w.Write(bytesOf(data[start:]))
 	_ = w.Close()
 	return out.String()
 }

@@ -110,7 +110,7 @@ func newFleetRunCommand() *cobra.Command {
 			}
 			defer stop()
 			limitMemory()
-			go paceCollector(cmd.Context())
+			f.Reserve = keepGeneratorsHeap(cmd.Context())
 			result, err := fleet.Run(cmd.Context(), s, f.Options)
 			if err != nil {
 				return err

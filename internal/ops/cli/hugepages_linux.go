@@ -127,3 +127,17 @@ func join(at uintptr) syscall.Errno {
 	_, _, errno := unix.Syscall(unix.SYS_MADVISE, at, hugePageBytes, unix.MADV_COLLAPSE)
 	return errno
 }
+
+// askForHugePages and joinAllPages are for a load generator, which can pay for them before its clock starts.
+func askForHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) } // it does without
+
+func joinAllPages() {
+	if !hasHugePages() {
+		return
+	}
+	for at := range ownStretches {
+		if isResident(at) && join(at) == unix.ENOMEM {
+			return
+		}
+	}
+}

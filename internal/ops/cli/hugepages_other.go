@@ -5,3 +5,7 @@ package cli
 import "context"
 
 func keepJoiningPages(context.Context) {}
+
+func askForHugePages([]byte) {}
+
+func joinAllPages() {}

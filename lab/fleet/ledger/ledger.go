@@ -246,8 +246,10 @@ func (l *Ledger) check(change *wire.Change, stamp, run uint64, read func(*wire.E
 	if missing := int(l.place(change.Last())) - len(l.places); missing > 0 {
 		l.places = append(l.places, make([]uint32, missing)...)
 	}
-	var scratch []byte
-	err := change.Each(nil, entry, func(e *wire.Entry) error {
+	arena := wire.NewArena()
+	defer arena.Release()
+	scratch := arena.Room(1 << 10)
+	err := change.Each(arena, entry, func(e *wire.Entry) error {
 		if read != nil {
 			read(e)
 		}

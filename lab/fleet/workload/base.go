@@ -48,7 +48,7 @@ func (e *Editor) show(h *Hand, op *lens.Op, created *creation) {
 		return
 	}
 	r.Cells = appendWrites(r.Cells, e.firstWrites(h, op))
-	r.Cells, op.Seen.Cursor.Position = h.Memory.appendCells(r.Cells, op.Key, op.Seen.Cursor.Position)
+	r.Cells, op.Seen.Cursor.Position = h.Memory.appendCells(r.Cells, &e.cells, op.Key, op.Seen.Cursor.Position)
 	for _, p := range h.pendingOn(op.Key) {
 		r.Cells = append(r.Cells, lens.Cell{Stamp: lens.Stamp{Position: lens.PendingPosition}, Set: p.Set})
 	}

@@ -48,6 +48,7 @@ type Editor struct {
 
 	seeder *Editor // makes first records again
 	record lens.Record
+	cells  []byte // of that record
 	needed []schema.Slot
 }
 

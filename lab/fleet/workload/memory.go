@@ -31,7 +31,7 @@ type Memory struct {
 	mu sync.Mutex
 	// These have no pointers, since a fleet has millions of records, which each collection would have to visit.
 	records map[recordKey]past
-	// cells are encoded, with no more of their stamps than positions. Readers share these bytes, so none is ever overwritten.
+	// cells are encoded, with no more of their stamps than positions.
 	cells   []byte
 	encoded []byte
 	scratch lens.Record
@@ -145,7 +145,7 @@ func (m *Memory) extend(key recordKey, p past) past {
 	size := p.size + uint32(len(m.encoded))
 	if size > p.room {
 		old := m.cellsOf(p)
-		if p.room = size + p.size/2; cap(m.cells)-len(m.cells) < int(p.room) {
+		if p.room = size + p.size; cap(m.cells)-len(m.cells) < int(p.room) {
 			m.compact(int(p.room))
 		}
 		p.start, m.cells = uint32(len(m.cells)), m.cells[:len(m.cells)+int(p.room)]
@@ -174,28 +174,29 @@ func (m *Memory) compact(more int) {
 
 func (m *Memory) cellsOf(p past) []byte { return m.cells[p.start : p.start+p.size] }
 
-func (m *Memory) decode(cells []lens.Cell, p past) []lens.Cell {
-	return wire.ReadCells(new(wire.NewReader(wire.Freeze(m.cellsOf(p)))), cells)
+func decode(cells []lens.Cell, encoded []byte) []lens.Cell {
+	return wire.ReadCells(new(wire.NewReader(wire.Freeze(encoded))), cells)
 }
 
 // prune drops what no longer matters from all but the recent cells of a record.
 func (m *Memory) prune(key recordKey, p past) {
-	m.scratch.Cells = m.decode(m.scratch.Cells[:0], p)
+	m.scratch.Cells = decode(m.scratch.Cells[:0], m.cellsOf(p))
 	old, recent := m.scratch.Cells[:len(m.scratch.Cells)-recentCells], m.scratch.Cells[len(m.scratch.Cells)-recentCells:]
-	p = past{since: old[len(old)-1].Position, recent: recentCells}
+	p.size, p.since, p.recent = 0, old[len(old)-1].Position, recentCells
 	m.encoded = wire.AppendCells(wire.AppendCells(m.encoded, m.model.translator.Prune(key.table, slices.Clip(old))), recent)
 	m.extend(key, p)
 }
 
 // appendCells appends the cells that a record had gained by a position, and returns that position. If the record is no
-// longer known as of then, it takes the earliest position at which it is, as if its reader had got that far.
-func (m *Memory) appendCells(cells []lens.Cell, key lens.Key, position uint64) ([]lens.Cell, uint64) {
+// longer known as of then, it takes the earliest position at which it is, as if its reader had got that far. The cells' bytes are put in room.
+func (m *Memory) appendCells(cells []lens.Cell, room *[]byte, key lens.Key, position uint64) ([]lens.Cell, uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if p, ok := m.records[keyOf(key)]; ok {
 		position = max(position, p.since)
 		before := len(cells)
-		for cells = m.decode(cells, p); len(cells) > before && cells[len(cells)-1].Position > position; {
+		*room = append((*room)[:0], m.cellsOf(p)...)
+		for cells = decode(cells, *room); len(cells) > before && cells[len(cells)-1].Position > position; {
 			cells = cells[:len(cells)-1]
 		}
 	}
