@@ -41,8 +41,10 @@ const (
 	lead = 250 * time.Millisecond
 	// lastCall is how long before a given start a worker stops waiting for the servers.
 	lastCall = 3 * time.Second
-	// connectingDevices and checkingSpaces bound what is done at once outside the timed phase.
-	connectingDevices = 256
+	// These three bound what is done at once outside the timed phase.
+	// Devices mostly wait for their links, and a few for seconds. A sync costs a server far less than a connection.
+	connectingDevices = 512
+	syncingDevices    = 4096
 	checkingSpaces    = 16
 	// heldCopies bounds the copies of spaces that one check has at once. That of a busy crew takes over 100 MB.
 	heldCopies = 8

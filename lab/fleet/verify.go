@@ -65,7 +65,7 @@ func (r *run) verify(ctx context.Context, riders riders) {
 // converge has every device sync. All must then be at the end of each log, and of the catalog.
 func (r *run) converge(ctx context.Context) error {
 	devices := slices.DeleteFunc(slices.Clone(r.devices), func(d *device) bool { return r.last.Retired(d.app.version.Number) })
-	err := each(ctx, devices, connectingDevices, func(ctx context.Context, d *device) error { return d.sync(ctx) })
+	err := each(ctx, devices, syncingDevices, func(ctx context.Context, d *device) error { return d.sync(ctx) })
 	for _, d := range devices {
 		d.mu.Lock()
 		for _, l := range d.lanes {

@@ -46,6 +46,8 @@ type farEnd interface {
 	alarm(*direction, time.Time)
 	// offer returns how many of the bytes the server has taken. If it has gone, the device hears of that the other way.
 	offer([]byte) int
+	// usualDelay is what its alarms and its reading add to a packet's way, on average at least. The link takes that much less.
+	usualDelay(isDown bool) time.Duration
 }
 
 // A plainEnd is any connection, served by a goroutine and timers.
@@ -68,6 +70,8 @@ func (e plainEnd) listen(c *conn) {
 }
 
 func (plainEnd) alarm(d *direction, at time.Time) { time.AfterFunc(time.Until(at), d.ring) }
+
+func (plainEnd) usualDelay(bool) time.Duration { return 0 }
 
 func (e plainEnd) offer(b []byte) int {
 	_, _ = e.Write(b)
@@ -208,7 +212,7 @@ func (d *direction) send(data []byte, waitsForRoom bool) bool {
 		n := min(size, len(rest))
 		next := packetOf(rest[:n])
 		next.left = line.schedule(d, n)
-		next.arrives = next.left.Add(line.travel())
+		next.arrives = next.left.Add(max(line.travel()-d.conn.far.usualDelay(d == &d.conn.down), 0))
 		d.packets, d.bytes = append(d.packets, next), d.bytes+n
 		if d.arm(); n == len(rest) {
 			return true

@@ -75,7 +75,7 @@ func TestWhatWasWrittenBeforeACloseArrives(t *testing.T) {
 		began := time.Now()
 		must.Get(conn.Write([]byte("goodbye")))
 		must.Do(t, conn.Close())
-		if got := <-heard; got != "goodbye" || time.Since(began) < oneWay {
+		if got := <-heard; got != "goodbye" || time.Since(began) < oneWay-time.Millisecond {
 			t.Errorf("the server heard %q after %v", got, time.Since(began))
 		}
 	})

@@ -166,6 +166,13 @@ func (s *socket) unwatch() {
 
 func (s *socket) listen(c *conn) { s.conn.Store(c) }
 
+func (*socket) usualDelay(isDown bool) time.Duration {
+	if isDown { // half a tick passes before the bytes are read
+		return tick + tick/2
+	}
+	return tick
+}
+
 func (s *socket) offer(b []byte) int {
 	n, err := s.call(unix.Write, b)
 	if err != nil && err != unix.EAGAIN && err != unix.EINTR {
