@@ -39,6 +39,8 @@ const (
 	perEdit = 25 * time.Microsecond
 	perOp   = 10 * time.Microsecond
 	perByte = 100 * time.Nanosecond
+
+	perResultByte = 25 * time.Nanosecond
 )
 
 // Edits returns the price of deciding edits that come in so many runs, and take so many bytes unpacked.
@@ -48,6 +50,9 @@ func Edits(runs, edits, bytes int) time.Duration {
 
 // Ops returns the price of so many ops, beyond the first of each edit.
 func Ops(count int) time.Duration { return time.Duration(count) * perOp }
+
+// Results returns the price of packing, storing and folding so many bytes of results. A small edit to a long text has a long one.
+func Results(bytes int) time.Duration { return time.Duration(bytes) * perResultByte }
 
 // Frame returns the price of reading a frame of so many bytes from a device.
 func Frame(bytes int) time.Duration { return perFrame + time.Duration(bytes)*perReadByte }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -216,7 +217,7 @@ func (p *pass) decideAll(works []work, isOver func() bool) {
 			p.reply.Work += w.reply.Work
 		}
 	}
-	p.reply.Outcomes = make([]wire.Outcome, taken)
+	p.reply.Work, p.reply.Outcomes = p.reply.Work+budget.Results(p.resultBytes), make([]wire.Outcome, taken)
 	for i, s := range p.steps[:taken] {
 		p.reply.Outcomes[i] = p.outcomeOf(s)
 	}

@@ -344,7 +344,7 @@ type Reply struct {
 	Stop     Stop
 	// Search is set if Stop is [Elsewhere] or [MustMove].
 	Search Search
-	// Work is what the sender could not price from the edits' sizes: their ops beyond the first, and the time for which they held their spaces.
+	// Work is what the sender could not price from the edits' sizes: their ops beyond the first, their results, and the time for which they held their spaces.
 	Work time.Duration
 	// IsInherited says that a visitor's verdict is the one that it has had under another user of its device.
 	IsInherited bool

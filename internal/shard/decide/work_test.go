@@ -25,6 +25,21 @@ func TestASmallWriteIsChargedForItsMergeWithALargeText(t *testing.T) {
 	}
 }
 
+// Other goroutines pack the result, and a fold copies it later, so no stopwatch sees that work.
+func TestASmallWriteIsChargedForItsLongResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // so that no time is charged
+		const textBytes = 320 // a longer result would be packed, by a pooled encoder that must not be made in the bubble
+		r := newRig(t, quota.Default)
+		ana := r.tablet("ana")
+		ana.push(ana.edit(create("j", `"notes": "Seized"`)))
+		bo := r.tablet("bo")
+		ana.push(ana.edit(update("j", fmt.Sprintf(`"notes": "Seized %s"`, strings.Repeat("x", textBytes)))))
+		if reply := bo.sendRuns(bo.run(bo.edit(update("j", `"notes": "Valve: Seized"`)))); reply.Work < budget.Results(textBytes) {
+			t.Errorf("the reply %q charges %v", verdicts(reply), reply.Work)
+		}
+	})
+}
+
 // One push can begin a thousand spaces in a few commits, and each is then a cost to every replica.
 func TestTheFirstEditOfASpaceIsChargedForTheSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // so that no time is charged

@@ -62,17 +62,19 @@ func (s *Space) Holds(key lens.Key, bytes uint64) bool {
 	return uint64(s.records[n].size) >= bytes
 }
 
+// measure reads only cells. A record's history may be thousands of times as large.
 func (s *Space) measure(n uint32, depth int) (bytes int) {
-	whole, key := s.whole(n).Public(), s.keyOf(n)
-	if whole == nil || depth == 0 {
+	key := s.keyOf(n)
+	record := s.Cells(key)
+	if record == nil || depth == 0 {
 		return 0
 	}
-	for _, c := range s.layout.resolver.Translator().Prune(key.Table, slices.Clone(whole.Cells)) {
+	for _, c := range s.layout.resolver.Translator().Prune(key.Table, slices.Clone(record.Cells)) {
 		bytes += sizeOf(&c)
 	}
 	for _, link := range s.layout.lists[key.Table] {
 		for _, child := range s.children(link.Table, link.Slot, key.ID) {
-			if s.records[child].state == live && s.whole(child).Text(link.Slot) == key.ID {
+			if s.records[child].state == live && s.Cells(s.keyOf(child)).Text(link.Slot) == key.ID {
 				bytes += s.measure(child, depth-1)
 			}
 		}
