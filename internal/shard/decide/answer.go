@@ -69,10 +69,15 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 // carryOut has a doer make a pass over a plan, and then takes note of what that has done. mayBegin, unless it is nil, is
 // asked first in the same transactions.
 func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planned *plan, do doer, mayBegin func([]*lead.Tx) bool) (Reply, error) {
+	end, err := d.brakes.await(ctx, q, planned)
+	if err != nil {
+		return Reply{}, err
+	}
+	defer end()
 	now := d.config.Now()
 	var p pass
 	do, lease := d.backlogs.inOrder(ctx, q, planned, do)
-	err := d.inTurn(ctx, workplace{shard, planned.spaces, do, planned.holdsStages}, q, planned.bytes, func(txs []*lead.Tx) (time.Duration, error) {
+	err = d.inTurn(ctx, workplace{shard, planned.spaces, do, planned.holdsStages}, q, planned.bytes, func(txs []*lead.Tx) (time.Duration, error) {
 		p = pass{plan: planned, totals: totals{core: pause.Yielder{Lease: lease, IsUrgent: planned.holdsStages}, today: d.meter.Add(now, shard, q.Subject, 0)}}
 		if mayBegin != nil && !mayBegin(txs) {
 			return 0, nil
@@ -89,6 +94,9 @@ func (d *Decider) carryOut(ctx context.Context, shard uint32, q *Request, planne
 		watch, hadWaited := pause.StartStopwatch(), waited(txs)
 		p.decideAll(works, d.timerOf(planned, txs[0]))
 		p.reply.Work += watch.Work(p.core.Waited + waited(txs) - hadWaited)
+		for _, tx := range txs {
+			d.brakes.note(tx.Name(), tx.TailBytes())
+		}
 		if planned.isWhole && !p.isComplete() {
 			return p.reply.Work, errNotWhole
 		}

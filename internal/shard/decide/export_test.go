@@ -23,3 +23,15 @@ func EndsBatch(tx *lead.Tx, op *lens.Op) bool { return (&work{seats: seat.IndexO
 
 // SetLower replaces [Config.Lower].
 func (d *Decider) SetLower(lower Lowerer) { d.config.Lower = lower }
+
+// SetFreeTail says how long a tail may be before its space's backlogs are slowed.
+func (d *Decider) SetFreeTail(bytes uint64) { d.brakes.freeTail = bytes }
+
+// KeepBrakeBusy takes the turn that a space's backlogs wait for, if they are being slowed, and reports whether they are.
+func (d *Decider) KeepBrakeBusy(space string) (isSlowed bool) {
+	found, ok := d.brakes.spaces.Load(space)
+	if ok {
+		found.(*brake).turn <- struct{}{}
+	}
+	return ok
+}

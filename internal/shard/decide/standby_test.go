@@ -60,6 +60,23 @@ func TestADeputysMarksGiveTheResultsOfTheFullSteps(t *testing.T) {
 	}
 }
 
+func TestMarksThatHaveKeptOnlyTheirTailGiveTheResultsOfTheFullSteps(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			h := newHistory(t, seed)
+			h.afterRun = func() {
+				if h.oneIn(8) {
+					h.Fold(crew)
+				}
+				if h.oneIn(3) {
+					h.Do(crew, marks.KeepOnlyTail)
+				}
+			}
+			h.play()
+		})
+	}
+}
+
 // A revision changes pages in a way that the log does not show. No leader may go on from the heads or the unpacked pages that it had.
 func TestWhatIsKeptOfASpaceDoesNotOutliveARevision(t *testing.T) {
 	revised := 0

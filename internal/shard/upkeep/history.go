@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -48,7 +49,7 @@ func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard u
 	}
 	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
 		d.note(tx)
-		tx.DropMemos()
+		marks.KeepOnlyTail(tx)
 	})
 }
 
