@@ -1838,3 +1838,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Idle spaces stalled every edit](idle-spaces-stall-every-edit.md)
 - [One token's late edits held another group's space](late-edits-hold-another-groups-space.md)
 - [Two people who each typed 300 over a sum of 500 got 100, with no conflict](two-typed-figures-add-up-untold.md)
+- [A hot crew outgrew its leader's memory](hot-crew-outgrows-the-leaders-memory.md)
+- [One backlog beside a long text stalled other groups](one-backlog-beside-a-long-text-stalls-other-groups.md)

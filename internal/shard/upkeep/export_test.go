@@ -5,6 +5,15 @@ import "time"
 // Measure measures the load as if so much time had passed since the last call.
 func (u *Upkeep) Measure(elapsed time.Duration) { u.measureLoad(elapsed) }
 
+// Rested ends the wait that follows a fold which has passed the sweep, or else makes it last.
+func (u *Upkeep) Rested(isRested bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.passing.next = (time.Time{}); !isRested {
+		u.passing.next = time.Now().Add(time.Hour)
+	}
+}
+
 // Watched returns how many spaces each review and each measurement looks at.
 func (u *Upkeep) Watched() int {
 	u.mu.Lock()

@@ -66,10 +66,6 @@ func (u *Upkeep) foldIsDue(s *spaceState) bool {
 	return u.hasDebt(s) && !mayWait
 }
 
-func (u *Upkeep) trimIsDue(s *spaceState) bool {
-	return s.layout.LogBytes > u.historyShare && s.layout.Floor < s.layout.Folded && s.layout != s.trimmed
-}
-
 // Fold folds a space's tail into its pages now, or the front of a very long one, and trims its history. The node must lead the shard.
 func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, name string) error {
 	var d dropping
@@ -83,15 +79,15 @@ func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, na
 		}
 		return d.each(v.Fold(space.Folding{
 			RewriteBytes: u.config.RewriteBytes, Shorten: d.reviser(v, resolver.Shorten), Borrow: borrow,
-			IsHurried: u.Load().Storm, // it takes the CPU from devices that are returning
-
+			// It takes the CPU from devices that are returning. But many of those download a space with a long tail.
+			IsHurried: u.Load().Storm && v.TailBytes() < passingBytes,
 		}))
 	}
 	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
 		d.note(tx)
-		u.trim(tx)
-		// Marks gather every record that has ever been used. They cost least to make afresh now, when the tail is short.
-		if tx.Folded() == tx.Layout().Newest && (u.isShortOfMemory() || marks.AreMostlyOfBirths(tx)) {
+		u.trim(tx, shard)
+		// Marks gather every record that has ever been used. They cost least to make afresh now, if the tail is short.
+		if isDone := tx.Folded() == tx.Layout().Newest && tx.TailBytes() < maxFoldBytes; isDone && (u.isShortOfMemory() || marks.AreMostlyOfBirths(tx)) {
 			tx.DropMemos()
 		}
 	})
@@ -115,7 +111,7 @@ func install(
 					then(tx)
 				}
 				if installed && rewrite.Shortens {
-					tx.DropMemos()
+					marks.KeepOnlyTail(tx)
 				}
 				return nil
 			})
@@ -129,11 +125,14 @@ func install(
 	})
 }
 
-func (u *Upkeep) trim(tx *lead.Tx) {
+func (u *Upkeep) trim(tx *lead.Tx, shard uint32) {
 	u.mu.Lock()
-	share := u.historyShare
+	allowed := u.allowance.length
+	if s := u.spaces[spaceID{shard, tx.Name()}]; s != nil {
+		allowed = u.allowedBytes(s)
+	}
 	u.mu.Unlock()
-	tx.Trim(uint64(u.config.LogBytes), share)
+	tx.Trim(uint64(u.config.LogBytes), allowed)
 }
 
 // HistoryBytes returns how much of the disk the node's logs take.

@@ -21,7 +21,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -74,12 +73,13 @@ type Upkeep struct {
 	unsurveyed   int           // the spaces of the last survey, less those that later reviews have made up for
 	leads        func(shard uint32) bool
 	sweep        []*spaceState // those that are due, in order of key
+	passing      passing
 	reviewed     time.Time
 	memory       func() (used, bound int) // of the leader's busy spaces, whose tails are in it
 	shortage     shortage
 	history      uint64 // the stored bytes of all logs
-	historyShare uint64 // what the trims that are due will leave of each
-	edits, small tally  // all that are applied, and the changes that are too small to be backlogs
+	allowance    allowance
+	edits, small tally // all that are applied, and the changes that are too small to be backlogs
 }
 
 type spaceID struct {
@@ -96,6 +96,7 @@ type spaceState struct {
 	rested time.Time // until which it is left alone after a failure
 	// trimmed is the layout that its last trim left, and could do no more for.
 	trimmed   space.Layout
+	gains     gains
 	isWatched bool
 	changed   int // the value of Upkeep.measures at its last change
 }
@@ -105,7 +106,7 @@ func New(config Config) *Upkeep {
 	config.LogBytes, config.HistoryBytes = cmp.Or(config.LogBytes, DefaultLogBytes), cmp.Or(config.HistoryBytes, DefaultHistoryBytes)
 	config.RewriteBytes, config.Logger = cmp.Or(config.RewriteBytes, rewriteBytes), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.LedgerBytes = cmp.Or(config.LedgerBytes, ledgerBytes)
-	u := &Upkeep{config: config, spaces: map[spaceID]*spaceState{}, historyShare: math.MaxUint64, leads: func(uint32) bool { return false }}
+	u := &Upkeep{config: config, spaces: map[spaceID]*spaceState{}, allowance: unlimited, leads: func(uint32) bool { return false }}
 	u.memory = func() (int, int) { return 0, 0 }
 	u.load.Store(new(Load))
 	return u
@@ -129,10 +130,14 @@ func (u *Upkeep) Note(shard uint32, name string, h store.Header, appended, loose
 	}
 	if h.Layout != s.header.Layout {
 		layout, _ := space.DecodeLayout(h.Layout) // whoever reads the space will report that
+		if appended > 0 && layout.LogBytes > s.layout.LogBytes {
+			u.noteGain(s, layout.LogBytes-s.layout.LogBytes)
+		}
 		u.history, s.layout = u.history+layout.LogBytes-s.layout.LogBytes, layout
 	}
 	s.header = h
 	u.watch(s)
+	u.passing.note(s)
 }
 
 // Forget drops the spaces of a replica that is being closed or replaced.
@@ -221,8 +226,10 @@ func (u *Upkeep) take(reviewAfter time.Duration) (_ *spaceState, tail float64) {
 	if len(u.sweep) == 0 {
 		return nil, 0
 	}
-	s := u.sweep[0]
-	u.sweep = u.sweep[1:]
+	s := u.takePassing(time.Now())
+	if s == nil {
+		s, u.sweep = u.sweep[0], u.sweep[1:]
+	}
 	return s, u.tailIntervals(s, stormFoldBytes) + u.shortage.lag
 }
 
@@ -250,10 +257,11 @@ func (u *Upkeep) tend(ctx context.Context, leader *lead.Leader, s *spaceState) (
 			err = u.shortenHistories(ctx, leader, s.shard, s.name)
 		}
 	} else if trims {
-		err = leader.Do(ctx, s.shard, s.name, func(tx *lead.Tx) error { u.trim(tx); return nil })
+		err = leader.Do(ctx, s.shard, s.name, func(tx *lead.Tx) error { u.trim(tx, s.shard); return nil })
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	u.passing.end(s, time.Now())
 	switch s.busy = false; {
 	case isDelay(err):
 		s.rested = time.Now().Add(delayRetry)

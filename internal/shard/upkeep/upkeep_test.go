@@ -222,3 +222,51 @@ func TestARestartedLeaderFindsItsDebt(t *testing.T) {
 		t.Error("the space has not been folded")
 	}
 }
+
+func TestALogKeepsWhatItHasLatelyGainedWhenOlderLogsFillTheBudget(t *testing.T) {
+	const budget, others = 64 * interval, 30
+	s := shardtest.New(t, nil, shardtest.Config{Store: machine.Config{HistoryBytes: budget}})
+	store := s.Leading().Store
+	wait := func() {
+		for range 240 {
+			store.Measure(time.Hour)
+		}
+	}
+	growOthers := func(bytes int) {
+		for i := range others {
+			grow(s, fmt.Sprint("south:", i), bytes)
+		}
+		s.Settle()
+	}
+	growOthers(3 * interval)
+	wait()
+	grow(s, crew, 20*interval)
+	if s.Settle(); layoutOf(s, crew).Folded == 0 || layoutOf(s, crew).Floor != 0 || store.HistoryBytes() > budget {
+		t.Errorf("the logs take %d bytes, and the busy space has %+v", store.HistoryBytes(), layoutOf(s, crew))
+	}
+	wait()
+	if growOthers(2 * interval); layoutOf(s, crew).LogBytes > 3*interval {
+		t.Errorf("some minutes later it has %+v", layoutOf(s, crew))
+	}
+}
+
+func TestALongTailPassesTheSweepButNotEveryTime(t *testing.T) {
+	const others, longTail = 10, 7 << 20
+	s := shardtest.New(t, nil, shardtest.Config{})
+	store := s.Leading().Store
+	for i := range others {
+		grow(s, fmt.Sprint("south:", i), 2*interval)
+	}
+	must.Get(store.Step(t.Context(), s.Leader)) // which begins a sweep
+	for _, isRested := range []bool{true, false} {
+		grow(s, crew, longTail)
+		before := layoutOf(s, crew).Folded
+		store.Rested(isRested)
+		if must.Get(store.Step(t.Context(), s.Leader)); layoutOf(s, crew).Folded > before != isRested {
+			t.Errorf("when that it has rested is %v, it goes from %d to %+v", isRested, before, layoutOf(s, crew))
+		}
+	}
+	if s.Settle(); store.FoldDebt() != 0 {
+		t.Errorf("%d edits are left", store.FoldDebt())
+	}
+}
