@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"model/schema"},
 	{"model/threeway", "model/items"},
 	{"model/lens"},
-	{"model/lower", "model/wire", "model/rules"},
+	{"model/lower", "model/wire", "model/rules", "model/schema/codegen"},
 	{"release01/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/judge", "lab/link", "lab/mutants", "lab/postgres", "lab/repeat"},
 	{"release01/device"},
 	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
