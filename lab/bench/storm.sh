@@ -10,8 +10,9 @@
 # CORES gives each node that many of NODE_CORES to itself. FLEET is another binary to generate the load. TLS=1 encrypts every connection.
 # ZONES puts the nodes in so many zones. FAULT=kill or FAULT=freeze takes the first zone away for 6 s, from FAULT_AT (3) s into the timed phase,
 # and FAULT=roll restarts every node in turn. After LIMIT seconds the run is stopped, and reports what it has.
+# WORKERS shares the fleet among so many generators, for when one may not open a socket for every device.
 set -euo pipefail
-[ $# -ge 2 ] || { sed -n '2,12s/^# \?//p' "$0" >&2; exit 2; }
+[ $# -ge 2 ] || { sed -n '2,13s/^# \?//p' "$0" >&2; exit 2; }
 bin=$(realpath "$1") scenario=$2 nodes=${NODES:-3} port=${PORT:-22000}
 shift 2
 [ -f "$scenario" ] || scenario=$(dirname "$0")/../scenarios/$scenario.yaml
@@ -59,11 +60,20 @@ for ((i = 0; i < nodes; i++)); do start $i; done
 for ((i = 0; i < nodes; i++)); do await $i; done
 
 : >"$dir/fleet.log"
-taskset -c "${FLEET_CORES:-$all}" "$fleet" fleet run "$scenario" --url "$urls" --auth-key "$dir/shapeshift.key" \
-	--report "$dir/report.json" "$@" >"$dir/fleet.log" 2>&1 &
+generate() { # a report named $1, with further arguments
+	taskset -c "${FLEET_CORES:-$all}" "$fleet" fleet run "$scenario" --url "$urls" --auth-key "$dir/shapeshift.key" \
+		--report "$dir/$1.json" "${@:2}" &
+	pids+=($!)
+}
+workers=${WORKERS:-1} others=()
+for ((i = 1; i < workers; i++)); do
+	generate part-$i --worker $i/$workers --meet storm "$@" >"$dir/part-$i.log" 2>&1
+	others+=($!)
+done
+((workers == 1)) || set -- --worker 0/$workers --meet storm "$@"
+generate report "$@" >"$dir/fleet.log" 2>&1
 generator=$! status=0 profilers=()
-pids+=($generator)
-running() { kill -0 $generator 2>/dev/null && ((SECONDS < ${LIMIT:-SECONDS + 1})); }
+running() { kill -0 $generator "${others[@]}" 2>/dev/null && ((SECONDS < ${LIMIT:-SECONDS + 1})); }
 if [ -n "${PROFILE:-}${FAULT:-}" ]; then
 	token=$("$bin" token --key "$dir/shapeshift.key" --subject profiler --admin)
 	until origin=$(sed -n 's/.*timed phase starts.* at \([0-9]*\).*/\1/p' "$dir/fleet.log") && ((${origin:-0} && EPOCHSECONDS >= ${origin:-0})); do
@@ -87,10 +97,13 @@ roll) for ((i = 0; i < nodes; i++)); do kill "${pids[i]}"; wait "${pids[i]}" || 
 esac
 if [ -n "${LIMIT:-}" ]; then
 	while running; do sleep 0.2; done
-	! kill $generator 2>/dev/null || echo "the run was stopped after $LIMIT s" >&2
+	! kill $generator "${others[@]}" 2>/dev/null || echo "the run was stopped after $LIMIT s" >&2
 	timeout 10 tail --pid $generator -s 0.1 -f /dev/null || kill -KILL $generator
 fi
-wait $generator || status=$?
+for pid in $generator "${others[@]}"; do wait "$pid" || status=$?; done
+if ((workers > 1)); then
+	mv "$dir/report.json" "$dir/part-0.json" && "$fleet" fleet merge "$dir"/part-*.json --report "$dir/report.json" >>"$dir/fleet.log" 2>&1 || status=$?
+fi
 (cd "$dir" && du -sm n*/*/ >disk.txt 2>/dev/null) || true
 ((${#profilers[@]} == 0)) || wait "${profilers[@]}" || true
 
@@ -109,6 +122,11 @@ for target in report.get("targets") or []:
         figures[f"{name}_p99_ms"] = target["synced_p99_ms"]
     if target["limit_max_ms"]:
         figures[f"{name}_max_ms"] = target["synced_max_ms"]
+if not report["devices_returning"]:  # live edits alone, but for the seconds in which they begin and end
+    seconds = [second for second in report["series"] if second["t"] >= 0 and second["applied"] > report["peak_edits_per_second"] / 2][:-1]
+    edits = max(sum(second["applied"] for second in seconds), 1)
+    figures = {key: report[key] for key in ("violations", "ack_p50_ms", "ack_p99_ms", "delivery_p50_ms", "delivery_p99_ms", "generator_lag_p99_ms")}
+    figures |= {"edits_per_second": edits / max(len(seconds), 1), "live_us": 1e6 * sum(second["servers"]["cores"] for second in seconds) / edits}
 print(*(f"{key}={figure:.6g}" for key, figure in figures.items()))
 PY
 exit $status
