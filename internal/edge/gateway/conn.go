@@ -80,7 +80,7 @@ func (c *conn) prefetch(outBytes uintptr) {
 func newConn(g *Gateway, socket *socket.Conn) *conn {
 	now := time.Now()
 	c := &conn{gateway: g, socket: socket, opened: now, epoch: g.Cluster.Identity().Epoch, heard: now}
-	c.out.Names = &g.names
+	c.tempo.answered, c.out.Names = now, &g.names
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.roomy.L, c.pacer = &c.mu, g.pacers[rand.N(len(g.pacers))]
 	return c

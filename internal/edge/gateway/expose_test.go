@@ -107,6 +107,16 @@ func (g *Gateway) HoldsLastStep(space string) (holds bool) {
 	return holds
 }
 
+// FeignWorkingDay makes the gateway busy with live edits, and its connections idle.
+func (g *Gateway) FeignWorkingDay() {
+	for _, c := range g.all() {
+		c.locked(func() { c.tempo.answered = time.Now().Add(-time.Hour) })
+	}
+	g.beat.mu.Lock()
+	defer g.beat.mu.Unlock()
+	g.beat.isBusy, g.beat.pushes = true, 1<<30
+}
+
 // AgeConnections has each seem to have been open for an hour. None may have pushed.
 func (g *Gateway) AgeConnections() {
 	for _, c := range g.all() {

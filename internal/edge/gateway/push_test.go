@@ -400,12 +400,13 @@ func TestARepeatThatIsAnOldConnectionsFirstPushIsNotAppliedAgain(t *testing.T) {
 	}
 }
 
-func TestLivePushesAndBacklogsKeepTheirOrder(t *testing.T) {
+func TestPushesBehindOneThatWaitsForABeatKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	s := startNodes(t, 1, nil)[0]
 	d := s.dial(t, hello("ana:north", 1))
 	await[*wire.Welcome](d)
 	for seq := uint64(1); seq < 100; seq += 52 {
+		s.Gateway.FeignWorkingDay()
 		d.send(pushOf(backlogRun(crew, seq, 1)), pushOf(backlogRun(crew, seq+1, 50)), pushOf(backlogRun(crew, seq+51, 1)))
 		for _, next := range []uint64{seq + 1, seq + 51, seq + 52} {
 			if got := await[*wire.Verdicts](d).Outcomes[0]; got.Status != wire.Decided || got.Next != next {

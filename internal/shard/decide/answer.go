@@ -52,6 +52,9 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 			return Reply{Outcomes: []wire.Outcome{{}}, Stop: Malformed}, nil
 		}
 		reply, err := d.carryOut(ctx, shard, q, p, func(work func([]*lead.Tx) error) error {
+			if q.IsPatient {
+				return d.config.Leader.DoPatiently(ctx, shard, p.spaces, work)
+			}
 			return d.config.Leader.DoAcross(ctx, shard, p.spaces, work)
 		}, nil)
 		stop := stopFor(err)

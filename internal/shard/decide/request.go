@@ -161,6 +161,8 @@ type Request struct {
 	Runs    []Run
 	// Backlog is 0, or about how many edits a device has come back with, of which these are some. It only sets the order of work.
 	Backlog uint32
+	// IsPatient says that the request is one of a burst: see [lead.Leader.DoPatiently].
+	IsPatient bool
 	// Visit is nil unless the request is one edit whose records the sender has looked for.
 	Visit *Visit
 	// Moved answers the last [MustMove] or [MustAsk].
@@ -196,12 +198,13 @@ type Visit struct {
 	Left uint64
 }
 
-// These are the tags of later fields, which a node of release 0.2 ignores. Release 0.4 also sends 8, which is ignored.
+// These are the tags of later fields, which a node of release 0.2 ignores.
 const (
 	renumberedTag = 1  // [Visit.Renumbered]
 	newWriterTag  = 2  // [Visit.IsNewWriter]
 	lateTag       = 3  // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
 	backlogTag    = 7  // [Request.Backlog]
+	patientTag    = 8  // [Request.IsPatient]
 	movedTag      = 4  // [Request.Moved]
 	wholesTag     = 9  // [Run.Whole]
 	revisionTag   = 10 // [Redo.Revision]
@@ -248,6 +251,7 @@ func (q *Request) Encode() []byte {
 			b = wire.AppendString(wire.AppendUint(b, refusedTag), wire.Freeze(wire.AppendUint(nil, uint64(i))))
 		}
 	}
+	b = appendFlag(b, patientTag, q.IsPatient)
 	return appendMoved(appendLate(appendWholes(b, q.Runs), q.Runs), &q.Moved)
 }
 
@@ -297,6 +301,8 @@ func (q *Request) decode(encoded []byte) error {
 			if i := new(wire.NewReader(field)).Uint(); i < uint64(len(q.Runs)) && q.Runs[i].Redo != nil {
 				q.Runs[i].Redo.WasRefused = true
 			}
+		case tag == patientTag:
+			q.IsPatient = true
 		case tag == movedTag:
 			q.Moved = readMoved(field)
 		case tag == lateTag && q.readLate(field) != nil, tag == wholesTag && q.readWholes(field) != nil:

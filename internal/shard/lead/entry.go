@@ -17,6 +17,7 @@ import (
 
 // Each entry of the Raft log costs messages and wake-ups on every replica, whatever its size. So while a shard has some small entries
 // in flight, further small rounds gather in one, which leaves as soon as one of those is done. On a quiet shard none waits.
+// A busy gateway starts patient work in bursts, so an entry that begins with such work gathers for long enough to take the rest.
 const (
 	// partBytes is the size of the parts in which a large transaction is proposed.
 	partBytes = 4 << 20
@@ -25,6 +26,8 @@ const (
 	// An entry gathers rounds while sharedInFlight others are in flight, but for no longer than maxGathering.
 	sharedInFlight = 2
 	maxGathering   = 10 * time.Millisecond
+	// burstTime is about how long a node takes to compute a burst.
+	burstTime = 3 * time.Millisecond
 )
 
 // An outbox is a shard's shared entries. It is guarded by Leader.mu.
@@ -87,7 +90,7 @@ func (l *Leader) share(shard uint32, e *entry) {
 		l.mu.Unlock()
 		return
 	}
-	if box.depart(); box.inFlight < sharedInFlight {
+	if box.depart(); box.hasRoomFor(e) {
 		box.inFlight++
 	} else {
 		l.gather(box, e)
@@ -97,7 +100,7 @@ func (l *Leader) share(shard uint32, e *entry) {
 	result, err := l.propose(l.ctx, shard, e.epoch, e.batch.Encode())
 	l.mu.Lock()
 	box.inFlight--
-	if box.inFlight < sharedInFlight {
+	if box.gathering != nil && box.hasRoomFor(box.gathering) {
 		box.depart()
 	}
 	l.mu.Unlock()
@@ -109,12 +112,21 @@ func (l *Leader) share(shard uint32, e *entry) {
 // gather lets other rounds join an entry, and returns once it counts as in flight. It lets go of l.mu meanwhile.
 func (l *Leader) gather(box *outbox, e *entry) {
 	box.gathering, e.due = e, make(chan struct{})
+	limit := maxGathering
+	if e.isPatient() {
+		limit = l.burstTime
+	}
 	l.mu.Unlock()
-	pause.Until(l.ctx, maxGathering, e.due)
+	pause.Until(l.ctx, limit, e.due)
 	if l.mu.Lock(); box.gathering == e {
 		box.depart()
 	}
 }
+
+// hasRoomFor reports whether an entry need gather no longer.
+func (box *outbox) hasRoomFor(e *entry) bool { return !e.isPatient() && box.inFlight < sharedInFlight }
+
+func (e *entry) isPatient() bool { return e.rounds[0].first.isPatient }
 
 // depart sends the entry that is gathering, if there is one.
 func (box *outbox) depart() {
