@@ -110,7 +110,7 @@ func serve(ctx context.Context, s *settings, out io.Writer, start StartNode) (er
 	listening := listener.Addr().(*net.TCPAddr)
 	config.Cluster.URL, config.API.Names = s.publicURL(listening), s.names(listening)
 	config.MemoBytes = int(s.indexedIDs * bytesPerIndexedID)
-	setTimerSlack()
+	setTimerSlack(ctx)
 	limitMemory()
 	n, err := start(config)
 	if err != nil {

@@ -1,7 +1,12 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,5 +22,24 @@ func TestAnIdleCoreDoesNotOversleepBeforeItTakesWorkFromABusyOne(t *testing.T) {
 		if slack := time.Duration(must.Get(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0))); slack > 50*time.Microsecond {
 			t.Errorf("the kernel may wake it %v late", slack)
 		}
+	}
+}
+
+func TestGosMonitorThreadMayOversleep(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	if !hasServed(t) {
+		return
+	}
+	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_GETPID, 0, 0, 0); errno != 0 {
+		return // the binary has cgo
+	}
+	// The monitor is the first thread that a program starts, and the kernel lists them in that order.
+	threads := must.Get(must.Get(os.Open("/proc/self/task")).Readdirnames(-1))
+	slack, err := os.ReadFile("/proc/" + threads[1] + "/timerslack_ns")
+	if errors.Is(err, fs.ErrPermission) {
+		return // it takes CAP_SYS_NICE
+	}
+	if must.Do(t, err); string(slack) != fmt.Sprintln(int64(ampleSlack)) {
+		t.Errorf("the monitor has a slack of %s ns", slack)
 	}
 }

@@ -2,4 +2,6 @@
 
 package cli
 
-func setTimerSlack() {}
+import "context"
+
+func setTimerSlack(context.Context) {}
