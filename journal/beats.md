@@ -2,6 +2,8 @@
 
 **Decision.** A busy gateway holds its live edits until the next multiple of 20 ms, and starts them together. The first design held them at the leader, after they were decided. [The second](#the-beat-moves-to-the-gateway) replaced it.
 
+**They stay because [three paired runs](#do-they-pay) showed that they save a tenth of a live edit's CPU,** for 8 ms more on its verdict.
+
 ## The problem
 
 On 48 real nodes, a live edit cost 664 µs, against a target of 280. A node led five or six shards and gave 2,900 verdicts a second, in about 680 entries.
@@ -68,6 +70,23 @@ These are two runs of each, in turn: three nodes of two cores, 12 shards, 6,000 
 | **At the gateway, every 20 ms** | 845, 866 | 6.7, 6.7 | 16.9, 16.9 | 0.25 | 0.44 | 29 ms | 426, 428 ms |
 
 [An earlier trial](one-entry.md#live-edits) of starting pushes together gained nothing. It had one core a node, where no other thread is ever woken. For the same reason, beats save little on a node whose cores are all busy.
+
+## Do they pay?
+
+Beats had shown no gain at full size, and were to be deleted unless paired runs showed one. So we deleted them, in the commit "Delete beats", and timed that against its parent, in turn, on a quiet machine of 32 cores.
+Nine nodes of two cores had 32 shards, 75,000 devices and 16,250 edits a second, which is the national fleet's load for each core. Devices had no simulated links, so that the acks are the server's.
+
+    RECORDS=60 lab/bench/live.sh bin/shapeshift --set 'fleet.links=[]' --set warmup=4s --set duration=12s
+
+| | With beats | Without |
+|---|---|---|
+| CPU for an edit, on all replicas | 468, 453, 448 µs | 507, 508, 491 µs |
+| Ack: median | 36, 34, 34 ms | 26, 26, 27 ms |
+| Ack: p99 | 164, 76, 114 ms | 62, 67, 99 ms |
+| Delivery: median | 532, 512, 512 ms | 518, 518, 520 ms |
+
+The ranges of CPU do not meet. The saving is 9%, or 6 of the national fleet's 144 cores. The app shows an edit at once, so nobody waits for its ack, and other devices get it no later. So we brought beats back.
+Five runs had no violation. In the last with beats, a mistake in the script stopped one generator during its checks, after it had been timed.
 
 ## Sightings were thin batches too
 

@@ -180,7 +180,7 @@ That rate was below the old beats' threshold, so the old code had none. The time
 One run of the slice had no violation, and a live edit took 658 µs, where older code had taken 706 and 721 that hour. Its storm began with three shards on one node and one on another, and had a p99 of 36 s, so it says nothing of these changes.
 
 **The floor of system calls** on a busy node of two cores is about 5.2 for an edit: one read, 2.6 writes to devices at the pacer's rate, 0.9 on links between nodes, 0.3 for the log and 0.5 to read records. We counted 17.
-Nine of those only put threads to sleep or wake them, and a third of the nine are Go's monitor thread. It polls every 20 µs for a while after each blocking call, and took 6% of a lightly loaded node. A program cannot slow it without privileges.
+Nine of those only put threads to sleep or wake them, and a third of the nine are Go's monitor thread. It polls every 20 µs for a while after each blocking call, and took 6% of a lightly loaded node. We thought that a program could not slow it without privileges, but [it can](wake-ups.md).
 
 | What lost | Result |
 |---|---|
