@@ -20,6 +20,8 @@ Only the last figure need be checked. Whoever has seen it has seen those before 
 ## What it costs
 
 An edit that takes the shortcut pays nothing, and nor does an increment. Any other typed figure adds one entry to its field's book. That was not timed.
+In one run of 1,500 saves of ordinary use, whose apps mostly type their totals, the conflicts went from 252 to 282. Its judge found no loss, and one needless conflict over a list, both before and after. That judge now accepts this conflict.
+On 400 new seeds of the law of a record's life, 9100075, 9100108 and 9100362 have a needless conflict, with the rule and without it. No other law failed.
 A backlog's conflict offers its first figure, and not its last. A figure that a leader of 0.4 has put in a checkpoint is not remembered. An amendment that decides old edits again can open this conflict for a race that release 0.4 let pass.
 
 ## The judges that changed
@@ -29,6 +31,8 @@ A backlog's conflict offers its first figure, and not its last. A figure that a 
 | `judgeRace`, `TestEveryEditChangesOneFact` and the law of cents, in `model/resolve` | The conflict just if the rule holds. After a restore or a wrong lens, `judgeRace` only allows it |
 | `lab/judge` | The same, if it has watched both steps. Otherwise it only allows it |
 | The check of clashes, the second audit and ordinary use | They allow it only if a colleague's typed figure was not on show, and do not require it |
+| `lab/promises/check.mjs` and `lab/released/random/judge.mjs` | **They are looser than the rule.** They allow it if any colleague has written that sum |
+| The frozen releases | The second of their two queues has it. No fixture was recorded again |
 | The vectors, and the clients' tests | They expect it, with the same totals. Two tests that are about something else have the colleague call `increment` |
 
 The lifecycle's players settle conflicts, so a new conflict changes what a seed plays. That would have changed 23 of the 43 seeds that are kept for bugs. `doubtsAsFound` has those players pass over the new conflicts, and 22 of the 23 then play exactly the history that they did. Seed 11028 does not, and that is not traced.

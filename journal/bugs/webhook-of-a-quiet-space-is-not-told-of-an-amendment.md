@@ -6,4 +6,6 @@
 
 **The cause.** After an amendment, each space's next event has every collection in `stale`. A space with no edit sends no event. That follows from the fix's design, and the script passes if an edit is made. The feed is read in `internal/shard/reads/events.go`.
 
-**It is open.** Release 0.4 did not mark even the next event. The fix ended that, and nothing is designed for quiet spaces.
+**It is open.** Release 0.4 did not mark even the next event. The fix ended that.
+
+One design has not been tried. A feed that is outdated and at the end of a space's log would send an `edit` with no author and no ops, every collection in `stale`, and an id of its own. Unlike a `gap`, that would not make `--once` fail. The sink's `withoutPast` would have to let it through, and receivers would get two events at one position.
