@@ -165,8 +165,9 @@ Each entry describes the system as it was when the entry was written, figures in
 | [A replica that is away for an hour](long-absences.md) | How is the log kept for it, without slowing a start or keeping erased values? |
 | [Distant zones, and 100 nodes](distant-zones.md) | What does a round trip of 60 ms between zones cost, and does an edit cost more in a large cluster? |
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |
-| [Relieving a node that is full](full-nodes.md) | How is the load of a storm spread over uneven machines, and why did leaders keep changing? |
+| [Relieving a node that is full](full-nodes.md) | How is the load of a storm spread over uneven machines, and why did leaders keep changing? *Partly replaced.* |
 | [A second reading of the rules for full nodes](full-nodes-read-again.md) | Can those rules send a device round for ever, move a shard for nothing or slow a rolling restart? |
+| [One rule for moving leaders](one-rule-for-leaders.md) | When is a handover worth its price on hosts that steal, and what is that price? |
 | [A node that is starved of CPU](starved-nodes.md) | How does a node that still sends heartbeats come to give up its shards? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
 | [Safe defaults](safe-defaults.md) | What should a node or a device do when it cannot know which cluster, store or user is meant? |

@@ -1,5 +1,7 @@
 # Relieving a node that is full
 
+> **Partly replaced.** What is measured still stands. The two rules and the simulation gave way to [one rule](one-rule-for-leaders.md).
+
 ## The problem
 
 On [48 real nodes](where-the-time-goes.md#with-twice-the-cores) the storm's median was 0.74 s and its p99 56 s, while a third of the cores idled. Ten nodes had two thirds of the slow returns.

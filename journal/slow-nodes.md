@@ -1,6 +1,6 @@
 # One slow machine
 
-> **Partly replaced.** The rules in the first sections, by which each node decided for itself, became [one policy](#one-policy) in placement. To *give way* is to transfer leadership, an *heir* is the node that takes it over, a *robbed* node is one with CPU steal, and a *rest* is a cooldown. [A mark now outlasts its cause](full-nodes.md#why-leaders-changed).
+> **Partly replaced.** The rules in the first sections, by which each node decided for itself, became [one policy](#one-policy) in placement. To *give way* is to transfer leadership, an *heir* is the node that takes it over, a *robbed* node is one with CPU steal, and a *rest* is a cooldown. [A mark now outlasts its cause](full-nodes.md#why-leaders-changed), and [steal marks nobody in a busy cluster](one-rule-for-leaders.md#what-is-left-of-slow-marks).
 
 ## The problem
 

@@ -55,7 +55,7 @@ These are single runs of that seed with six faults, on four cores of a busy mach
 | Without | 0.2 s, not before that fault ended, and 16.8 s | 5.5 s |
 | With `--spans`, and a node says that it is hungry only while it is behind | 0.2, 0.4 and 4.1 s | 3.5 s |
 
-The last row is a change of one line, and **we did not keep it.** Under a quota, a node that has no shards is never behind. So two such nodes could each find the other fed, and pass their shards to and fro every 5 s. That needs a trial under real quotas.
+The last row is a change of one line, and **we did not keep it.** Under a quota, a node that has no shards is never behind. So two such nodes could each find the other fed, and pass their shards to and fro every 5 s. That needs a trial under real quotas. [It has since been fixed](bugs/a-second-starved-node-keeps-its-shards.md).
 We also thought of calling a space slow when a caller gives up behind its shares. But the next stall that we logged was mostly of plain stretches, and each backlog would pay a commit for every change of shard.
 
 ## A doubt that we did not trace

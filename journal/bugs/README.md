@@ -1840,3 +1840,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Two people who each typed 300 over a sum of 500 got 100, with no conflict](two-typed-figures-add-up-untold.md)
 - [A hot crew outgrew its leader's memory](hot-crew-outgrows-the-leaders-memory.md)
 - [One backlog beside a long text stalled other groups](one-backlog-beside-a-long-text-stalls-other-groups.md)
+- [A full node waited for a cold heir](a-full-node-waits-for-a-cold-heir.md)
+- [A second starved node kept its shards](a-second-starved-node-keeps-its-shards.md)
+- [A full leader was never relieved](full-leader-is-never-relieved.md)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,10 +27,12 @@ func TestADeviceIsNotMovedWhileAPageIsOnItsWay(t *testing.T) {
 	})
 }
 
-func TestOnlyANodeWithTimeToSpareSendsAllItsDevicesAwayAtOnce(t *testing.T) {
-	for load, isAll := range map[upkeep.Load]bool{{Pressure: 0.1}: true, {Pressure: 1}: false, {Storm: true}: false} {
-		if moves := movesAfforded(load); moves == 0 || moves >= DefaultMaxConnections != isAll {
-			t.Errorf("with %+v it moves %d", load, moves)
+// When pressure dipped for one sweep, all the devices that were overdue once left together, and their leader stalled.
+func TestANodeSendsFewDevicesAwayAtATimeAndFewerIfItIsPressed(t *testing.T) {
+	most := movesAfforded(upkeep.Load{Pressure: 0.1})
+	for _, load := range []upkeep.Load{{Pressure: 1}, {Storm: true}} {
+		if moves := movesAfforded(load); moves == 0 || moves >= most || most > 100*runtime.GOMAXPROCS(0) {
+			t.Errorf("with %+v it moves %d, and with time to spare %d", load, moves, most)
 		}
 	}
 	c := &conn{steering: steering{hasHome: true, leaveAt: time.Now()}}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -35,8 +36,10 @@ type coordinator struct {
 	mu    sync.Mutex
 	term  uint64
 	nodes map[string]*contact
-	meter placement.Meter
 	steps int
+
+	balancer placement.Balancer
+	isBusy   bool // by its last word
 	// reviewed are the nodes' strains at each recent review, oldest first.
 	reviewed []map[string]placement.Strain
 
@@ -65,7 +68,8 @@ func (n *Node) directoryTerm() uint64 {
 func (c *coordinator) enter(term uint64) {
 	c.mu.Lock()
 	if c.term != term || c.nodes == nil {
-		c.term, c.nodes, c.meter, c.reviewed = term, map[string]*contact{}, placement.Meter{}, nil
+		c.term, c.nodes, c.reviewed = term, map[string]*contact{}, nil
+		c.balancer, c.isBusy = placement.Balancer{}, false
 		c.version, c.leaders, c.changed, c.silent = 0, nil, nil, nil
 	}
 }
@@ -157,23 +161,21 @@ func (n *Node) coordinate() {
 
 // logNewLeaders says why a map prefers other leaders than the one before it.
 func (n *Node) logNewLeaders(before, after *placement.Map, view placement.View) {
-	full := placement.Full(before, view)
 	for i, was := range before.Groups {
 		to := after.Groups[i].Leader
 		if to == was.Leader {
 			continue
 		}
-		cause := "members"
-		if from := after.Node(was.Leader); from != nil && from.Slow && view.Strains != nil {
-			cause = "slow"
-		} else if slices.Contains(full, was.Leader) {
-			cause = "full"
-		} else if view.Measured {
-			cause = "traffic"
+		cause := []any{"cause", "members"}
+		if at := slices.IndexFunc(view.Handovers, func(h placement.Handover) bool { return h.Group == i }); at >= 0 {
+			h := view.Handovers[at]
+			cause = []any{"cause", "load", "load", fmt.Sprintf("%.2f", h.Load), "wait", h.Wait.Round(time.Millisecond), "taker_load", fmt.Sprintf("%.2f", h.TakerLoad)}
+		} else if from := after.Node(was.Leader); from != nil && from.Slow && view.Strains != nil {
+			cause[1] = "slow"
 		} else if view.Strains != nil {
-			cause = "review"
+			cause[1] = "review"
 		}
-		n.logger.Info("planned another leader", "group", placement.GroupName(uint64(i)), "cause", cause, "from", was.Leader, "to", to)
+		n.logger.With("group", placement.GroupName(uint64(i))).With(cause...).Info("planned another leader", "from", was.Leader, "to", to)
 	}
 }
 
@@ -221,10 +223,10 @@ func (c *coordinator) survey(m *placement.Map, term uint64, config *Config) plac
 	if c.steps++; c.steps%int(reviewInterval/planInterval) == 0 {
 		view.Strains = c.strains(view)
 	}
-	if config.Steered && c.steps%int(placement.MeterInterval/planInterval) == 0 {
-		c.meter.Observe(m, c.usages(view), &view)
+	if c.steps%int(placement.BalanceInterval/planInterval) == 0 {
+		view.Handovers, c.isBusy = c.balancer.Plan(m, c.usages(view), view)
 	}
-	view.Traffic, view.Costs = c.meter.Usual()
+	view.IsBusy = c.isBusy
 	return view
 }
 

@@ -9,20 +9,21 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 )
 
-func TestHeartbeatsGiveThePlannerTrafficOnlyWhereDevicesAreSteered(t *testing.T) {
+func TestHeartbeatsTellThePlannerWhetherTheClusterIsBusy(t *testing.T) {
 	m := placement.Found(1, 1, 1, map[string]placement.NodeView{"a": {Health: placement.Live}})
-	usage := &placement.Usage{Busy: 0.5, Shards: []placement.ShardUsage{{Group: 1, Asked: 500, Done: 500, Led: 1}}}
-	for steered, want := range map[bool][]int{false: nil, true: {0, 500}} {
+	replicas := []replicaState{{Group: 1, ID: 1, Term: 1, Leads: true}}
+	for busy, want := range map[float64]bool{0.1: false, 0.5: true} {
 		var c coordinator
 		var view placement.View
-		for range time.Minute / planInterval {
+		usage := &placement.Usage{Busy: busy, Shards: []placement.ShardUsage{{Group: 1, Asked: 500, Done: 500, Led: 1}}}
+		for range placement.BalanceInterval/planInterval + 1 {
 			c.enter(1)
-			c.nodes["a"] = &contact{state: &state{Usage: usage}}
+			c.nodes["a"] = &contact{state: &state{Usage: usage, Replicas: replicas}}
 			c.mu.Unlock()
-			view = c.survey(m, 1, &Config{Steered: steered})
+			view = c.survey(m, 1, &Config{})
 		}
-		if view.Measured != steered || !slices.Equal(view.Traffic, want) {
-			t.Errorf("steered is %v, and the view is %+v", steered, view)
+		if view.IsBusy != want {
+			t.Errorf("a node uses %v of its CPU, and the view is %+v", busy, view)
 		}
 	}
 }

@@ -323,9 +323,13 @@ func TestALeaderWhoseHostStealsItsTimeTransfersLeadershipWhileOthersHaveRoom(t *
 	})
 	f.crowded.Store(address(second), true)
 	f.crowded.Store(address(third), true)
-	f.awaitStatus("the shard to be handed back", func(s cluster.Status) bool {
-		f.write(second, 1)
-		return s.Nodes[starved].Leaders == 1
+	f.awaitStatus("the mark to lapse in a busy cluster", func(s cluster.Status) bool {
+		for _, node := range []int{second, third} {
+			if n := f.node(node); n.Leads(0) {
+				n.BeginWork(0, 1000).End()
+			}
+		}
+		return !s.Nodes[starved].Slow
 	})
 	f.verifyReplicas()
 }

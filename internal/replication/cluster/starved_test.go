@@ -56,3 +56,23 @@ func TestANodeThatItsShardsStarveTriesThemEverMoreSeldom(t *testing.T) {
 		t.Error("an hour's health has not made up for that")
 	}
 }
+
+func TestAStarvedNodeStepsBackOnlyWhileItsPeersCanCarryItsShards(t *testing.T) {
+	well, behind, resting := state{}, state{Hungry: true}, state{Starved: true}
+	for _, c := range []struct {
+		name           string
+		peers          []state
+		steps, remains bool
+	}{
+		{"both are well", []state{well, well}, true, true},
+		{"one was starved before", []state{well, resting}, true, true},
+		{"one is behind too", []state{well, behind}, false, true},
+		{"both are behind", []state{behind, behind}, false, false},
+		{"both have stepped back", []state{resting, resting}, false, false},
+		{"the only one that leads is behind", []state{resting, behind}, false, false},
+	} {
+		if steps, remains := canCarry(c.peers, false), canCarry(c.peers, true); steps != c.steps || remains != c.remains {
+			t.Errorf("%s: it steps back: %v; it stays so: %v", c.name, steps, remains)
+		}
+	}
+}

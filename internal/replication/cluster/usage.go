@@ -12,8 +12,8 @@ const (
 	pushWork = 7
 	// usageSamples is over how many seconds a node's usage is averaged.
 	usageSamples = 3
-	// While a node is strainedBusy, it turns away the devices of a shard that the map has given to another within givenAwayFor.
-	strainedBusy = 0.85
+	// A node that uses strainedBusy of its CPU is strained. It then turns away the devices of a shard that the map has given to another within givenAwayFor.
+	strainedBusy = 0.8
 	givenAwayFor = 3 * time.Minute
 )
 
@@ -59,9 +59,14 @@ func (n *Node) IsRidOf(shard uint32) bool {
 	if self := m.Node(n.config.Advertise); self != nil && self.Slow {
 		return true
 	}
-	usage, ownAt := n.usage.Load(), n.groups[group].work.ownAt.Load()
+	ownAt := n.groups[group].work.ownAt.Load()
 	wasOwn := m.Groups[group].Leader != n.config.Advertise && ownAt != nil && time.Since(*ownAt) < givenAwayFor
-	return wasOwn && usage != nil && usage.Busy >= strainedBusy
+	return wasOwn && n.isStrained()
+}
+
+func (n *Node) isStrained() bool {
+	usage := n.usage.Load()
+	return usage != nil && usage.Busy >= strainedBusy
 }
 
 func (n *Node) totalWork(read func(*workCount) uint64) (sum uint64) {
@@ -103,7 +108,7 @@ func (n *Node) sampleWork(cores CoreTimes) workSample {
 func usageOver(samples []workSample) *placement.Usage {
 	first, before, last := samples[0], samples[len(samples)-2], samples[len(samples)-1]
 	seconds := last.at.Sub(first.at).Seconds()
-	usage := &placement.Usage{Busy: busyBetween(first.cores, last.cores)}
+	usage := &placement.Usage{Busy: busyBetween(first.cores, last.cores), Stolen: useBetween(first.cores, last.cores).Stolen}
 	for group, to := range last.shards {
 		from, isOld := first.shards[group]
 		if !isOld {

@@ -10,7 +10,7 @@
 // falls silent, and gives it back, without a new map.
 //
 // A replica is moved by adding the new one before removing the old, so a move never leaves fewer voters than
-// Map.Replicas. Replicas are spread by their number alone, and leaders by their shards' traffic. Each shard also has
+// Map.Replicas. Replicas are spread by their number alone, and leaders by the CPU that they need: see [Balancer]. Each shard also has
 // a deputy: the member that should lead it while its preferred leader is down.
 package placement
 

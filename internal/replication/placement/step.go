@@ -135,33 +135,17 @@ func Step(m *Map, view View) *Map {
 	return p.Map
 }
 
-// chooseLeaders leaves a quiet cluster's leaders alone unless its members have changed, since they may
-// have been placed for the traffic that is to come back. A node that has ceased to be slow gets its share back at
-// once. While some node is full, leaders are moved only for that, or to relieve it.
+// chooseLeaders leaves a quiet cluster's leaders alone unless its members have changed or a node has ceased to be slow, since they may
+// have been placed for the traffic that is to come back.
 func (p *planner) chooseLeaders(reshaped bool) {
-	b := byTraffic(p.Map, p.view.Traffic, p.view.Costs)
-	quiet := b == nil
-	if quiet {
-		b = byCount(p.Map)
+	for _, h := range p.view.Handovers {
+		p.Groups[h.Group].Leader = h.To
 	}
+	b := byCount(p.Map)
 	b.fill()
-	if !quiet || !reshaped {
-		b.pinned = p.view.Pinned
-	}
-	var recovered []string
-	if p.view.Strains != nil {
-		recovered = b.review(p.view.Strains)
-	}
-	switch {
-	case quiet && reshaped:
+	hasRecovered := p.view.Strains != nil && b.review(p.view.Strains, p.view.IsBusy)
+	if !p.view.IsBusy && (reshaped || hasRecovered) {
 		b.even()
-	case recovered != nil && Full(p.Map, p.view) != nil:
-		b.giveBack(recovered)
-	case relieveFull(p.Map, p.view):
-	case recovered != nil:
-		b.even()
-	case !quiet && p.view.Measured:
-		b.relieve()
 	}
 }
 

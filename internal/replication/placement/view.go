@@ -36,16 +36,16 @@ type GroupView struct {
 type View struct {
 	Nodes  map[string]NodeView
 	Groups map[int]GroupView
-	// Traffic is each group's usual work a second, and Costs are the nodes' usual costs, or both are nil: see [Meter]. Measured is
-	// set in the first view that has them, and only then are leaders moved for their sake.
-	Traffic  []int
-	Costs    map[string]float64
-	Measured bool
-	// Recent is the load of the last few seconds. It is given once a second while some node may be full.
-	Recent *Load
-	// Pinned are the groups whose leader has changed too lately to be moved for the sake of load.
-	Pinned map[int]bool
+	// Handovers are those that a [Balancer] has just asked for.
+	Handovers []Handover
+	// IsBusy says that the load matters, so that leaders are left to the Balancer.
+	IsBusy bool
 	// Strains say how each live node is faring. They are given only now and then, and only then are leaders
 	// moved for their sake.
 	Strains map[string]Strain
+}
+
+func (v View) isOpen(address string) bool {
+	seen := v.Nodes[address]
+	return seen.Health == Live && !seen.Closed
 }

@@ -121,6 +121,23 @@ func TestALeaderWaitsForAColdHeirUnlessItMustStop(t *testing.T) {
 	}
 }
 
+func TestAStrainedLeaderWaitsForAColdHeirOnlyIfThatHasJustReturned(t *testing.T) {
+	for _, isStrained := range []bool{false, true} {
+		r, hear := standIn()
+		r.core.SetConditions(Conditions{Strained: isStrained})
+		for !r.tenure.ordered && r.core.now < 2*returnTicks {
+			hear(raftpb.MsgAppResp)
+			pulse := Pulse{From: 2, To: r.ID, Term: 3, Current: true, Vouched: coldMember}
+			r.core.Receive("b", &Message{Kind: kindBeat, Beat: &Beat{Process: 2, Ready: true, Pulses: []Pulse{pulse}}})
+			r.applied = r.head.Commit
+			r.core.Tick()
+		}
+		if r.tenure.ordered != isStrained || r.core.now < returnTicks {
+			t.Errorf("strained is %v, and at tick %d it has handed over: %v", isStrained, r.core.now, r.tenure.ordered)
+		}
+	}
+}
+
 func TestALeaderGivesUpItsShardOnlyWhileItsDiskIsStalled(t *testing.T) {
 	for _, hasRecovered := range []bool{false, true} {
 		r := candidate(20)
