@@ -1843,3 +1843,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A full node waited for a cold heir](a-full-node-waits-for-a-cold-heir.md)
 - [A second starved node kept its shards](a-second-starved-node-keeps-its-shards.md)
 - [A full leader was never relieved](full-leader-is-never-relieved.md)
+- [A new version stalls live edits](a-new-version-stalls-live-edits.md)

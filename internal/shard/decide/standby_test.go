@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -204,4 +205,14 @@ func TestADeputysTailIsInTheScratchFileUntilItIsNeeded(t *testing.T) {
 			r.expect(standbys.Bytes(), 0)
 		})
 	}
+}
+
+func TestMarksOutlastANewVersion(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", `"address": "1 High St, Leeds"`)), ana.edit(create("k", ``)), ana.edit(update("j", `"address": "2 High St, York"`)))
+	r.evolve(migration.Publish(r.t.Catalog(), must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, ", ")))))
+	r.Do(crew, func(tx *lead.Tx) { r.expect(marks.AreMostlyOfBirths(tx), true) }) // only marks that have been kept can say so
+	ana.push(ana.edit(update("j", `"risk": 3`)))
+	r.expect(fmt.Sprint(r.field("j", "risk")), "3")
 }

@@ -248,10 +248,10 @@ func (l *Leader) begin(r *round, j *job, q *queue) error {
 	if time.Duration(pause.Arrival()-rank) > time.Millisecond { // it has waited for the store, and hundreds may have been let go together
 		_ = computing.Pass(l.ctx, rank)
 	}
-	wasRuledOut := q.stagedHead != 0 && q.stagedHead != begun.Head()
-	if q.memos.basis != begun.Basis() || q.memos.loading != begun.Facts().Loading || wasRuledOut {
-		q.memos = memos{basis: begun.Basis(), loading: begun.Facts().Loading}
+	if wasRuledOut := q.stagedHead != 0 && q.stagedHead != begun.Head(); wasRuledOut {
+		q.memos = memos{}
 	}
+	q.memos.keepFor(begun.Basis(), begun.Facts().Loading)
 	begun.UseRowCache(&q.memos.rows)
 	q.stagedHead, q.tx = 0, &Tx{Tx: begun, memos: &q.memos, isAwaited: q.worked >= awaitedAfter}
 	return nil

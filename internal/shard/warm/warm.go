@@ -219,14 +219,18 @@ func (w *Warmer) restart(s *shard, facts *space.Facts) {
 	s.facts, s.isKept, s.applied, s.layouts = facts, false, 0, map[string]string{}
 }
 
+func (s *shard) hasHistoryOf(facts *space.Facts) bool {
+	return s.facts != nil && s.facts.Loading == facts.Loading && slices.Equal(s.facts.Epochs, facts.Epochs)
+}
+
 func (w *Warmer) warmShard(ctx context.Context, s *shard, replica *space.Replica, isLed bool) {
 	facts := replica.Facts()
 	if facts == nil {
 		return
-	} else if facts != s.facts || s.wasLed && !isLed { // a leader uses up its standbys
+	} else if !s.hasHistoryOf(facts) || s.wasLed && !isLed { // a leader uses up its standbys
 		w.restart(s, facts)
-	} else if isLed && !s.wasLed { // as a deputy's, some of its pages may have found no room
-		s.applied, s.layouts = 0, map[string]string{}
+	} else if facts != s.facts || isLed && !s.wasLed { // standbys follow a new catalog, and a deputy's pages may have found no room
+		s.facts, s.applied, s.layouts = facts, 0, map[string]string{}
 	}
 	var yielder pause.Yielder
 	goOn := func(bytes int) bool {

@@ -28,7 +28,7 @@ type standbyName struct {
 	space   string
 }
 
-// A standby is right for as long as its space has the same resolver and the same past.
+// A standby is right for as long as its space has the same past.
 type standby struct {
 	*Space
 	past  uint64
@@ -117,7 +117,7 @@ func (all *Standbys) take(v *space.View) *Space { return new(all.takeStowed(v)).
 // takeStowed is take, but leaves the tail where it is.
 func (all *Standbys) takeStowed(v *space.View) standby {
 	s := all.remove(standbyName{v.Facts().Loading, v.Name()})
-	if s.Space == nil || s.layout.resolver != v.Facts().Resolver || s.past != v.Past() || s.last > v.Head() || s.folded > v.Folded() {
+	if s.Space == nil || s.past != v.Past() || s.last > v.Head() || s.folded > v.Folded() || !s.recompile(all.layoutOf(v.Facts().Resolver)) {
 		s.free()
 		return standby{Space: newSpace(v.Folded())}
 	}
