@@ -4,6 +4,7 @@ import (
 	"context"
 	"log"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,12 +35,15 @@ var phases = []phase{
 	{"none", false, 6 * time.Second, func(*site, time.Duration) {}},
 	{"kill", true, 18 * time.Second, (*site).killZone},
 	{"freeze", true, 18 * time.Second, (*site).freezeZone},
+	{"cut", true, 18 * time.Second, (*site).cutZone},
 	{"roll", false, 40 * time.Second, (*site).restartInTurn},
 	{"starve", true, 10 * time.Second, (*site).starveNode},
 	{"crowd", true, 10 * time.Second, (*site).crowdNode},
 	{"add", false, 40 * time.Second, (*site).addNodes},
 	{"remove", false, 40 * time.Second, (*site).removeNode},
 }
+
+func hasCut() bool { return slices.Contains(strings.Split(*chosen, ","), "cut") }
 
 func phasesNamed(names []string) (named []phase) {
 	for _, name := range names {
@@ -109,7 +113,7 @@ func (s *site) crowdNode(time.Duration) {
 	defer cancel()
 	var loops sync.WaitGroup
 	for _, niceness := range []int{0, 3} {
-		loops.Go(func() { _ = busyLoop(ctx, *firstCore+2, niceness).Run() }) // it is killed
+		loops.Go(func() { _ = busyLoop(ctx, coreOf(2), niceness).Run() }) // it is killed
 	}
 	loops.Wait()
 	s.say("it has its core again")

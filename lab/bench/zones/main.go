@@ -21,15 +21,16 @@ var (
 	binary         = flag.String("binary", "bin/shapeshift", "the server to measure")
 	generator      = flag.String("generator", "", "another `binary` for the devices")
 	serveWith      = flag.String("flags", "", "further `flags` for each node")
-	chosen         = flag.String("faults", "none,kill,freeze,roll", "the phases, from those and `starve`, crowd, add and remove")
+	chosen         = flag.String("faults", "none,kill,freeze,roll", "the phases, from those and `cut`, starve, crowd, add and remove")
 	down           = flag.Duration("down", 15*time.Second, "how long a zone is away, or a node starved or crowded")
-	apart          = flag.Duration("apart", 0, "the round trip between zones; the nodes are then this program, and not -binary")
+	apart          = flag.Duration("apart", 0, "the round trip between zones; the nodes are then, as for a cut, this program, and not -binary")
 	thief          = flag.Int("thief", 0, "the `niceness` of a busy loop on each node's core; 5 takes about a quarter, as a slower host would")
 	load           = flag.Float64("load", 1, "the load for each core, as a multiple of the storm's on 144 cores")
 	spaces         = flag.Int("spaces", 750, "how many spaces there are, each with ten devices")
 	records        = flag.Int("records", 5000, "how many records each has")
-	nodes          = flag.Int("nodes", 6, "how many nodes there are, each with one core")
-	firstCore      = flag.Int("first-core", 0, "the nodes have the cores from this one, and the generator those that follow")
+	nodes          = flag.Int("nodes", 6, "how many nodes there are")
+	cores          = flag.Int("cores", 0, "how many cores they share, which is a multiple of three; the default is one for each")
+	firstCore      = flag.Int("first-core", 0, "how many of the cores that it may use are left out; the nodes have the next, and the generator those that follow")
 	generatorCores = flag.Int("generator-cores", 2, "how many those are; two are barely enough for the handshakes after a fault")
 	port           = flag.Int("port", 21400, "the first node's port")
 	image          = flag.String("image", "", "a `directory` in which to keep the loaded records for later runs, on the same disk as TMPDIR")
@@ -40,9 +41,12 @@ var (
 func main() {
 	log.SetFlags(0)
 	if os.Getenv(delayVariable) != "" {
-		serveApart()
+		serveWithLinks()
 	}
 	flag.Parse()
+	if hasCut() {
+		enterNamespace()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if !measure(ctx) {
@@ -68,8 +72,12 @@ func measure(ctx context.Context) bool {
 	at := time.Duration(0)
 	for _, p := range phases {
 		s.until(at + lead)
+		before := accepted()
 		p.inflict(s, at+p.length())
-		at += p.length()
+		if at += p.length(); hasCut() {
+			s.until(at)
+			s.say("%.0f connections have been accepted in this phase", accepted()-before)
+		}
 	}
 	s.until(at + 10*time.Second)
 	stopThieves()

@@ -58,10 +58,10 @@ func newSite(ctx context.Context, dir string, phases []phase) *site {
 func (s *site) equip(n *local.Node) {
 	host, _, _ := net.SplitHostPort(n.Peer)
 	program := []string{*binary}
-	if *apart > 0 {
-		program = s.programApart(n)
+	if *apart > 0 || hasCut() {
+		program = s.programWithLinks(n)
 	}
-	n.Args = slices.Concat([]string{"-c", strconv.Itoa(*firstCore + n.Index%*nodes)}, program, n.Args, []string{
+	n.Args = slices.Concat([]string{"-c", coreOf(n.Index)}, program, n.Args, []string{
 		"--zone", strconv.Itoa(n.Index % zones), "--public-url", n.URL,
 		"--peer-ca", s.authority(), "--peer-cert", s.path("certs/" + host + ".crt"), "--peer-key", s.path("certs/" + host + ".key"),
 		"--history-bytes", strconv.Itoa(128 << 20), "--cache-bytes", strconv.Itoa(48 << 20), "--indexed-ids", "20000000",

@@ -25,7 +25,7 @@ var returns = []struct{ devices, edits float64 }{{125, 2000}, {375, 600}}
 
 // settings makes a slice of lab/scenarios/storm.yaml, with a target for each phase.
 func (s *site) settings() []string {
-	share := *load * float64(*nodes) / fullCores
+	share := *load * float64(nodeCores()) / fullCores
 	var waves, targets []string
 	at := time.Duration(0)
 	for _, p := range s.phases {
@@ -56,8 +56,7 @@ func (s *site) generate(verb string, more ...string) *exec.Cmd {
 	for _, setting := range s.settings() {
 		args = append(args, "--set="+setting)
 	}
-	core := *firstCore + *nodes
-	cmd := pinned(s.ctx, fmt.Sprint(core, "-", core+*generatorCores-1), append(args, more...)...)
+	cmd := pinned(s.ctx, coreList(nodeCores(), *generatorCores), append(args, more...)...)
 	cmd.Env = append(os.Environ(), "SHAPESHIFT_CA="+s.authority(), "GOMEMLIMIT=8GiB", "GOGC=400")
 	cmd.Stdout = must(os.Create(s.path("fleet.log")))
 	cmd.Stderr = cmd.Stdout
@@ -82,15 +81,15 @@ func (s *site) startStorm() (ended <-chan error) {
 	}
 }
 
-func busyLoop(ctx context.Context, core, niceness int) *exec.Cmd {
-	return pinned(ctx, strconv.Itoa(core), "nice", "-n", strconv.Itoa(niceness), "sh", "-c", "while :; do :; done")
+func busyLoop(ctx context.Context, core string, niceness int) *exec.Cmd {
+	return pinned(ctx, core, "nice", "-n", strconv.Itoa(niceness), "sh", "-c", "while :; do :; done")
 }
 
 func (s *site) startThieves() (stop func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	var thieves sync.WaitGroup
-	for i := 0; i < *nodes && *thief != 0; i++ {
-		cmd := busyLoop(ctx, *firstCore+i, *thief)
+	for i := 0; i < nodeCores() && *thief != 0; i++ {
+		cmd := busyLoop(ctx, coreOf(i), *thief)
 		thieves.Go(func() { _ = cmd.Run() }) // it is killed
 	}
 	return func() {
