@@ -44,7 +44,7 @@ func (m *Map) Seal(previous *Map) (differs bool) {
 		if !slices.Equal(g.Members, was.Members) {
 			g.Revision = m.Revision
 		}
-		if g.Revision == m.Revision || g.Leader != was.Leader || g.Parent != was.Parent {
+		if g.Revision == m.Revision || g.Leader != was.Leader || g.Deputy != was.Deputy || g.Parent != was.Parent {
 			g.Changed, differs = m.Revision, true
 		}
 	}

@@ -69,6 +69,8 @@ type Group struct {
 	Members  []Member `json:"members"`
 	// Leader is the address of the member that should lead, when it can.
 	Leader string `json:"leader"`
+	// Deputy is read through [Deputies]. A map from release 0.4 has none.
+	Deputy string `json:"deputy,omitempty"`
 	// Start is the first hash of a shard's range, which ends where the next begins.
 	Start uint64 `json:"start,omitempty"`
 	// Parent is the group that holds that range until a split is finished, and then Directory.

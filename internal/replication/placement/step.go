@@ -105,6 +105,7 @@ func (p *planner) finishFounding() *Map {
 	leaders := byCount(p.Map)
 	leaders.fill()
 	leaders.even()
+	p.chooseDeputies(p.Map, true)
 	p.Seal(nil)
 	return p.Map
 }
@@ -129,7 +130,8 @@ func Step(m *Map, view View) *Map {
 	for i := range p.Groups {
 		reshaped = reshaped || !slices.Equal(p.Groups[i].Members, m.Groups[i].Members)
 	}
-	if p.chooseLeaders(reshaped); !p.Seal(m) {
+	p.chooseLeaders(reshaped)
+	if p.chooseDeputies(m, reshaped); !p.Seal(m) {
 		return nil
 	}
 	return p.Map
