@@ -117,7 +117,15 @@ func (n *Node) Download(ctx context.Context, shard uint32, req []byte, atLeader 
 	group, err := n.awaitShard(ctx, shard)
 	if err != nil {
 		return nil, err
-	} else if !atLeader {
+	}
+	if v := n.groups[group].view.Load(); v.leads() || !atLeader && v.sound() {
+		if generation, ok := v.worker.confirmedSince(ctx); ok {
+			if answer, err := v.worker.ask(generation, req); !worthRepeating(err) {
+				return answer, err
+			}
+		}
+	}
+	if !atLeader {
 		return n.query(ctx, group, methodDownload, req)
 	}
 	return n.atLeader(ctx, n.peers.Era(), group, methodDownload, (*worker).query, req)

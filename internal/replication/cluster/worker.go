@@ -48,6 +48,8 @@ type worker struct {
 
 	flushing sync.WaitGroup
 	lagging  atomic.Bool
+	// confirmed is the round of a recent read.
+	confirmed atomic.Pointer[confirmation]
 
 	wake signal
 	mu   sync.Mutex
@@ -306,10 +308,12 @@ func (w *worker) query(ctx context.Context, req []byte) ([]byte, error) {
 func (w *worker) queryWithin(ctx context.Context, limit time.Duration, req []byte) ([]byte, error) {
 	timeout := time.NewTimer(limit)
 	defer timeout.Stop()
-	r := &request{reads: true}
+	r, round := &request{reads: true}, &confirmation{began: time.Now(), layout: w.node.layout.Load()}
 	if err := w.await(ctx, r, timeout.C); err != nil {
 		return nil, err
 	}
+	round.generation = r.generation
+	w.confirmed.Store(round)
 	return w.ask(r.generation, req)
 }
 
