@@ -40,6 +40,11 @@ func (oneShard) Count() int                                   { return 1 }
 func (oneShard) Head(context.Context, string) (uint64, error) { return 0, peer.ErrUnreachable }
 
 func start(t *testing.T) (hub *feed.Hub, leader, follower *node) {
+	_, hub, leader, follower = startWithOwn(t)
+	return hub, leader, follower
+}
+
+func startWithOwn(t *testing.T) (own *node, hub *feed.Hub, leader, follower *node) {
 	var nodes [3]*node
 	for i := range nodes {
 		n := &node{Source: feed.NewSource(), network: must.Get(peer.Listen(peer.Config{Listen: "127.0.0.1:0"}))}
@@ -53,7 +58,7 @@ func start(t *testing.T) (hub *feed.Hub, leader, follower *node) {
 	nodes[0].route = []string{nodes[1].network.Address(), nodes[2].network.Address()}
 	hub = feed.NewHub(nodes[0], oneShard{})
 	go hub.Run(t.Context())
-	return hub, nodes[1], nodes[2]
+	return nodes[0], hub, nodes[1], nodes[2]
 }
 
 // apply appends a change of two edits to a space, and returns its frame.
@@ -108,6 +113,16 @@ func TestSubscribersHearOfTheHeadAndThenOfEachChangeToTheirSpace(t *testing.T) {
 	if second.await(t, 16); len(first) > 0 {
 		t.Errorf("got %+v after leaving", <-first)
 	}
+}
+
+func TestAHubTurnsToItsOwnReplicaOnceThatIsCurrent(t *testing.T) {
+	t.Parallel()
+	own, hub, _, _ := startWithOwn(t)
+	in, _ := subscribe(hub, crew)
+	in.await(t, 10)
+	own.head.Store(30)
+	own.current.Store(true)
+	in.await(t, 30)
 }
 
 func TestASubscriberHearsOfWhatItsSourceDidNotSend(t *testing.T) {

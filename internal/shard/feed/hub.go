@@ -158,6 +158,10 @@ func (h *Hub) Run(ctx context.Context) {
 			}
 		}
 		for shard, w := range h.shards {
+			if w.source != nil && !w.source.Local() && h.cluster.Current(shard) { // as after an election, or once this node has caught up
+				message{kind: kindLeave, shard: shard}.send(w.source)
+				w.source = nil
+			}
 			if w.source == nil && len(w.spaces) > 0 {
 				h.attach(shard, w)
 				if _, replicas := h.cluster.Route(shard); !w.polling && len(slices.DeleteFunc(slices.Clone(replicas), h.cluster.Peers().Down)) == 0 {
