@@ -139,9 +139,21 @@ func TestADeviceLeavesASilentZoneForTheNodeThatAnswered(t *testing.T) {
 		r.greeted()
 		r.silence(3)
 		began := time.Now()
-		<-r.lines // which only tests the link
-		if r.greeted(); time.Since(began) > 5*minDoubt || len(r.dialled()) != 5 {
+		if r.greeted(); time.Since(began) > 5*minDoubt || len(r.dialled()) != 4 { // the socket that has tested the link is kept
 			t.Errorf("it took %v and %d dials", time.Since(began), len(r.dialled()))
+		}
+	})
+}
+
+func TestAnIdleDeviceInACrowdDoesNotTestItsLink(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		_, s := start(r.t, network)
+		r.greeted(&wire.Pace{Spread: 8000}, &wire.CaughtUp{Space: space, Cursor: 2})
+		if time.Sleep(idlePing + 2*minDoubt + minDoubt/2); len(r.dialled()) != 1 {
+			t.Errorf("it has dialled %s", r.nodesDialled())
+		}
+		if s.Follow("north:other"); len(r.dialled()) != 2 {
+			t.Errorf("with work to do, it has dialled %s", r.nodesDialled())
 		}
 	})
 }

@@ -90,7 +90,8 @@ func (c *connection) planReturn(ctx context.Context, now time.Time) {
 	own, step := c.route.candidates()[1:], c.route.doubt()
 	c.checks.Go(func() {
 		defer panics.Catch()
-		if c.route.firstToOpen(ctx, own, step, func() bool { return true }) != "" {
+		if a, ok := c.route.firstToOpen(ctx, own, step, func() bool { return true }); ok {
+			a.close()
 			c.end(errLeaseOver)
 		}
 	})
@@ -128,6 +129,7 @@ func (c *connection) isRefusedByRecalled(err error) bool {
 }
 
 // NoteOf returns what a [NodeKeeper] on this network is given once the node at url, to which it has just been steered, has welcomed it.
+// A later note may also name the node that would take its place.
 func (n *Network) NoteOf(url string) string {
 	if !slices.Contains(n.URLs, url) {
 		return ""
@@ -140,12 +142,16 @@ func (n *Network) digest() uint32 {
 	return crc32.ChecksumIEEE([]byte(strings.Join(append(slices.Sorted(slices.Values(n.URLs)), n.Home), " ")))
 }
 
-// nodeIn returns the node in a note, or none unless that is what this network would have noted.
-func (n *Network) nodeIn(note string) steered {
-	if _, url, _ := strings.Cut(note, " "); n.Home != "" && note != "" && note == n.NoteOf(url) {
-		return steered{url: url}
+// nodesIn returns the node in a note and its spare, or none unless that is what this network would have noted.
+func (n *Network) nodesIn(note string) (_ steered, spare string) {
+	note, spare, _ = strings.Cut(note, "\n")
+	_, url, _ := strings.Cut(note, " ")
+	if n.Home == "" || note == "" || note != n.NoteOf(url) {
+		return steered{}, ""
+	} else if !slices.Contains(n.URLs, spare) {
+		spare = ""
 	}
-	return steered{}
+	return steered{url: url}, spare
 }
 
 // recallNode reads the note as the session starts. A move that was under way when it stopped is only a memory now.
@@ -153,12 +159,18 @@ func (s *Session) recallNode() {
 	s.route.steered.isFresh = false
 	if keeper, ok := s.device.(NodeKeeper); ok && s.route.steered.url == "" {
 		s.kept = keeper.KeptNode()
-		s.route.steered = s.route.nodeIn(s.kept)
+		s.route.steered, s.route.spare = s.route.nodesIn(s.kept)
 	}
 }
 
-// keepWelcomingNode is called at a connection's first Welcome.
-func (s *Session) keepWelcomingNode() { s.keep(s.route.NoteOf(s.route.steered.url)) }
+// keepWelcomingNode is called at a connection's first Welcome, and when the node names another spare.
+func (s *Session) keepWelcomingNode() {
+	note := s.route.NoteOf(s.route.steered.url)
+	if note != "" && s.route.spare != "" {
+		note += "\n" + s.route.spare
+	}
+	s.keep(note)
+}
 
 // dropStaleNote has the store forget a node that the session has given up.
 func (s *Session) dropStaleNote() {

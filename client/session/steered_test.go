@@ -56,6 +56,43 @@ func TestADeviceGoesBackToTheNodeThatItWasSteeredTo(t *testing.T) {
 	})
 }
 
+func TestADeviceThatLosesItsNodeGoesToTheSpare(t *testing.T) {
+	for loss, want := range map[string]string{"closed": "04", "silent": "04", "closed, with a stranger named": "01"} {
+		inRow(t, 0, func(r *row, network Network) {
+			start(r.t, network)
+			pace := &wire.Pace{Spare: "http://4/"}
+			if strings.Contains(loss, "stranger") {
+				pace.Spare = "http://9"
+			}
+			if line := r.greeted(pace, &wire.Pace{}); loss != "silent" {
+				line.socket.CloseNow()
+			}
+			if r.greeted(); r.nodesDialled() != want {
+				t.Errorf("%s: it has dialled %s", loss, r.nodesDialled())
+			}
+		})
+	}
+}
+
+func TestTheSpareOutlastsALaunchAndAnOutage(t *testing.T) {
+	var note string
+	inRow(t, 0, func(r *row, network Network) {
+		network.Home = space
+		k := launchAt(r, network, steered{}, network.NoteOf("http://0"))
+		r.greeted(&wire.Pace{Spare: "http://4"})
+		note = k.KeptNode()
+	})
+	inRow(t, 0, func(r *row, network Network) {
+		r.refuse(maxCandidates)
+		launchAt(r, network, steered{}, note)
+		time.Sleep(time.Hour)
+		dialled := r.nodesDialled()
+		if strings.Count(dialled, "04") != len(dialled)/promptAttempts || strings.Count(dialled, "5") == 0 {
+			t.Errorf("it has dialled %s", dialled)
+		}
+	})
+}
+
 func TestASilentNodeIsForgottenAfterHalfASecond(t *testing.T) {
 	inRow(t, 1, func(r *row, network Network) {
 		began, k := time.Now(), launchWith(r, network)
@@ -194,11 +231,12 @@ func TestANoteIsGoodOnlyForTheAppThatMadeItAndForItsOwnNodes(t *testing.T) {
 		"one of release 0.4's": {app.URLs, space, fmt.Sprint(app.digest(), time.Now().Unix(), " https://node")},
 		"damage":               {app.URLs, space, "https://a"},
 	} {
-		if url := (&Network{URLs: c.urls, Home: c.home}).nodeIn(c.note).url; url != "" {
-			t.Errorf("in spite of %s, it goes to %s", name, url)
+		if node, _ := (&Network{URLs: c.urls, Home: c.home}).nodesIn(c.note); node.url != "" {
+			t.Errorf("in spite of %s, it goes to %s", name, node.url)
 		}
 	}
-	if slices.Reverse(app.URLs); app.nodeIn(note).url != "https://a" {
+	slices.Reverse(app.URLs)
+	if node, spare := app.nodesIn(note + "\nhttps://stranger"); node.url != "https://a" || spare != "" {
 		t.Error("the order of the URLs matters")
 	}
 }

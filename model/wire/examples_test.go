@@ -174,7 +174,7 @@ var frames = []wire.Frame{
 	}},
 	&wire.Denied{Space: "n:c", Reason: "why"},
 	&wire.Synced{ID: 1, Early: true},
-	&wire.Pace{Quiet: 2000, Spread: 5000},
+	&wire.Pace{Quiet: 2000, Spread: 5000, Spare: "https://b.example"},
 	&wire.Pong{At: 1500},
 	&wire.Behind{Space: "n:c", Head: 900, Moving: true},
 	&wire.Echo{Space: "n:c", Position: 301, Revision: 5, Time: 1798761600000, Digest: pushed.Digest(), Results: change.Results},

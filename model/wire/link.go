@@ -26,17 +26,31 @@ func (*Pong) kind() byte               { return kindPong }
 func (f *Pong) append(b []byte) []byte { return AppendUint(b, f.At) }
 func (f *Pong) read(r *Reader)         { f.At = r.Uint() }
 
-// Pace tells a device how to spare a busy cluster. Each replaces the last, and both are in milliseconds.
+// Pace tells a device how to spare a busy cluster. Its times are in milliseconds, and replace those of the last.
 type Pace struct {
 	// Quiet is for how long the node may be silent before the device pings it or tries another. It holds until the node owes no answer.
 	Quiet uint64
 	// Spread bounds the random time for which the device stays away, if it has nothing to do when the connection ends.
 	Spread uint64
+	// Spare is the base URL of the node that would lead the device's shard if this one were lost. If that is one of the app's own,
+	// the device tries it before the others, until it is named another. Release 0.4 neither sends nor reads it.
+	Spare string
 }
 
-func (*Pace) kind() byte               { return kindPace }
-func (f *Pace) append(b []byte) []byte { return AppendUint(AppendUint(b, f.Quiet), f.Spread) }
-func (f *Pace) read(r *Reader)         { f.Quiet, f.Spread = r.Uint(), r.Uint() }
+func (*Pace) kind() byte { return kindPace }
+
+func (f *Pace) append(b []byte) []byte {
+	if b = AppendUint(AppendUint(b, f.Quiet), f.Spread); f.Spare != "" {
+		b = AppendString(b, f.Spare)
+	}
+	return b
+}
+
+func (f *Pace) read(r *Reader) {
+	if *f = (Pace{Quiet: r.Uint(), Spread: r.Uint()}); r.More() {
+		f.Spare = r.Text()
+	}
+}
 
 // A Name identifies a frame by its content. The sender chooses how to work out the first 12 bytes. The last four
 // are the frame's CRC-32, with which the receiver checks that it has joined the right parts.

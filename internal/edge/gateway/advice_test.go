@@ -45,6 +45,25 @@ func TestACrowdIsSpreadButNotWhenItIsOnlySteered(t *testing.T) {
 	late.awaitClose(wire.Moved)
 }
 
+func TestADeviceIsToldWhoWouldLeadItsShardNext(t *testing.T) {
+	t.Parallel()
+	servers := startNodes(t, 3, func(config *node.Config) { config.Steer = gateway.SteerAll })
+	for isTold := false; !isTold; { // a busy machine may move the leader meanwhile
+		awaitSettled(t, servers[0])
+		shard := must.Get(servers[0].Cluster.Status(t.Context())).Placement[servers[0].Shards.Of(crew)]
+		at := func(address string) int {
+			return slices.IndexFunc(servers, func(s server) bool { return s.Cluster.Self().Address == address })
+		}
+		if at(shard.Leader) < 0 {
+			continue
+		}
+		greeting := hello("ana:north", 5)
+		greeting.Home = crew
+		d := servers[at(shard.Leader)].dial(t, greeting)
+		isTold = d.awaitPace(func(pace *wire.Pace) bool { return pace.Spare != "" }).Spare == servers[at(shard.Deputy)].Cluster.Self().URL
+	}
+}
+
 func (d *device) awaitPace(isWanted func(*wire.Pace) bool) *wire.Pace {
 	d.t.Helper()
 	for {

@@ -90,7 +90,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 	c.revision, c.out.Epoch, c.out.Subject, c.out.Author = hello.Revision, c.epoch, grant.Subject, c.hello.Author
 	c.noteHome(hello.Home)
 	c.welcome(grant)
-	c.advise(g.quiet(0), g.spread())
+	c.advise(g.quiet(0), g.spread(), c.newSpare(g.spareURL))
 	if c.evolveLocked(); g.Cluster.IsStarved() {
 		c.leaveStarved(g.leaderURL)
 	} else {

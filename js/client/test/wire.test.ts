@@ -226,7 +226,7 @@ const RECEIVED = {
   },
   Denied: { space: "n:c", reason: "why" },
   Synced: { id: 1 },
-  Pace: { quiet: 2000, spread: 5000 },
+  Pace: { quiet: 2000, spread: 5000, spare: "https://b.example" },
   Behind: { space: "n:c", head: 900, moving: true },
   Echo: { space: "n:c", position: 301, revision: 5, time: LOGGED, digest },
   ShortChange: { index: 3, position: 303, time: LOGGED, seq: 6, edits },

@@ -82,7 +82,12 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
   71: (r) => ({ kind: "denied", space: r.text(), reason: r.text() }),
   72: (r) => ({ kind: "synced", id: r.number() }),
   73: (r) => ({ kind: "behind", space: r.text(), head: r.number(), moving: r.flag() }),
-  77: (r) => ({ kind: "pace", quiet: r.number(), spread: r.number() }),
+  77: (r) => ({
+    kind: "pace",
+    quiet: r.number(),
+    spread: r.number(),
+    spare: r.more ? r.text() : undefined,
+  }),
   74: (r) => ({
     kind: "close",
     cause: r.text(),

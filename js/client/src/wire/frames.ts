@@ -200,6 +200,8 @@ export interface Pace {
   kind: "pace";
   quiet: number;
   spread: number;
+  /** The base URL of the node that would lead the device's shard if this one were lost. */
+  spare?: string;
 }
 
 export interface Close {

@@ -86,6 +86,7 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       return 72;
     case "pace":
       w.number(f.quiet).number(f.spread);
+      if (f.spare) w.text(f.spare);
       return 77;
     case "behind":
       w.text(f.space).number(f.head).flag(!!f.moving);
