@@ -392,3 +392,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [A staged space is always released promptly](a-stage-always-ends.md)
 - [A hot crew at its true pace](hot-crews-at-their-pace.md)
 - [What waking up costs a node](wake-ups.md)
+- [What waits when a zone is lost](a-lost-zone.md)

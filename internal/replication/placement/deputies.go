@@ -98,7 +98,7 @@ func (m *Map) appoint(previous *Map, spreads bool) {
 			taken[addr], most[lost.Address] = append(taken[addr], groups...), max(most[lost.Address], len(groups))
 		}
 	}
-	if !spreads || len(zones) == 1 {
+	if !spreads || len(zones) == 1 || m.Protocol < deputiesProtocol { // unless they are kept, each handover would change several
 		return
 	}
 	for _, zone := range zones { // each has its own groups, so their order does not matter

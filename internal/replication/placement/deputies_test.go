@@ -6,7 +6,7 @@ import (
 )
 
 // upgraded returns a cluster that was founded by release 0.4, and whose nodes now all keep deputies.
-func upgraded(t *testing.T, nodes, shards int) *world {
+func upgraded(t testing.TB, nodes, shards int) *world {
 	w := found(t, nodes, shards, 3)
 	if slices.ContainsFunc(w.Groups, func(g Group) bool { return g.Deputy != "" }) {
 		t.Fatal("a map has deputies that some node would drop")

@@ -94,7 +94,7 @@ func index(address string) (i int) {
 
 // newFleet returns one whose processors differ by about spread, and whose hosts steal about so much. Half of them have seven eighths of that.
 func newFleet(t testing.TB, seed uint64, nodes, shards int, spread, steal float64) *fleet {
-	f := &fleet{world: found(t, nodes, shards, 3), dice: rand.New(rand.NewPCG(seed, 0)), shards: make([]*shard, shards+1), liveWork: simLiveWork}
+	f := &fleet{world: upgraded(t, nodes, shards), dice: rand.New(rand.NewPCG(seed, 0)), shards: make([]*shard, shards+1), liveWork: simLiveWork}
 	f.deputies = f.Deputies()
 	speed := simDepots * simLiveWork * (1 + 3*simReplica) / (simDay - simFixed) / float64(nodes)
 	for i := range nodes {
