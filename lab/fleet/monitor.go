@@ -42,6 +42,7 @@ type node struct {
 	bytes    float64
 	peak     float64
 	debt     float64
+	unswept  float64 // shards that it has yet to repair after an amendment
 
 	cores     float64 // at the last call of usage
 	ratedAt   time.Time
@@ -78,6 +79,7 @@ func (n *node) scrape(ctx context.Context) {
 	counter, cpuErr := metric(text, "process_cpu_seconds_total")
 	bytes, bytesErr := metric(text, "process_resident_memory_bytes")
 	debt, debtErr := metric(text, "shapeshift_fold_debt_edits")
+	unswept, _ := metric(text, "shapeshift_shards_unrepaired") // an old release has none
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.err = cmp.Or(err, cpuErr, bytesErr, debtErr); n.err != nil {
@@ -87,6 +89,7 @@ func (n *node) scrape(ctx context.Context) {
 		n.total -= n.counter
 	}
 	n.answered, n.counter, n.bytes, n.peak, n.debt = time.Now(), counter, bytes, max(n.peak, bytes), debt
+	n.unswept = unswept
 }
 
 // metric sums the samples of one metric in Prometheus's text format.
@@ -156,7 +159,7 @@ type bill struct {
 	cpuSeconds float64
 }
 
-// read returns the bill so far and the fold debt. It has an error if no node answers.
+// read returns the bill so far and the work that is put off: edits to fold, and shards to repair. It has an error if no node answers.
 func (m *monitor) read(ctx context.Context) (b bill, debt float64, err error) {
 	m.scrape(ctx, func(*node) {})
 	up := false
@@ -164,7 +167,7 @@ func (m *monitor) read(ctx context.Context) (b bill, debt float64, err error) {
 		b.servers = append(b.servers, report.Server{URL: n.url, CPUSeconds: n.total - n.before, PeakBytes: n.peak})
 		b.cpuSeconds += n.total - n.before
 		if up, err = up || n.err == nil, cmp.Or(n.err, err); time.Since(n.answered) < downAfter {
-			debt += n.debt
+			debt += n.debt + n.unswept
 		}
 	})
 	if b.at = time.Now(); up {
@@ -173,7 +176,7 @@ func (m *monitor) read(ctx context.Context) (b bill, debt float64, err error) {
 	return b, debt, err
 }
 
-// awaitFold waits until no node that is up has edits left to fold, and returns the bill as of then.
+// awaitFold waits until no node that is up has edits left to fold or shards to repair, and returns the bill as of then.
 // That must hold twice running, since a follower may not have applied the last edits yet. The
 // second look also gives every other worker time to take its bill before this one makes more work.
 // No worker makes edits from the time that is quiet.
@@ -185,7 +188,7 @@ func (m *monitor) awaitFold(ctx context.Context, workers int, quiet time.Time) (
 		case err != nil && time.Since(watch.fell) > downAfter:
 			return now, fmt.Errorf("no node shows its metrics: %w", err)
 		case watch.hasStalled(time.Now()):
-			return now, fmt.Errorf("%.0f edits are not folded, and that has not fallen in %v", debt, patience)
+			return now, fmt.Errorf("%.0f edits are not folded or shards not repaired, and that has not fallen in %v", debt, patience)
 		case err != nil:
 		case debt > 0:
 			paid = bill{}
