@@ -127,6 +127,12 @@ type rawEntry string
 
 func (raw rawEntry) kind() entryKind { return entryKind(raw[entryHeaderBytes-1]) }
 
+// revision is for an entry that is no shedEntry.
+func (raw rawEntry) revision() uint64 {
+	in := wire.NewReader(string(raw[entryHeaderBytes:]))
+	return in.Uint()
+}
+
 // head decodes the revision and the stamp, which a shedEntry lacks.
 func (raw rawEntry) head() (e entry, rest wire.Reader) {
 	rest = wire.NewReader(string(raw[entryHeaderBytes:]))
@@ -209,7 +215,7 @@ func (e *entry) appendCells(cells []lens.Cell) []lens.Cell {
 }
 
 // start returns the cells that the record had before the first step of its history.
-func (r *Record) start() []lens.Cell { return r.startOf(func(schema.Slot) bool { return true }) }
+func (r *Record) start() []lens.Cell { return r.startOf(anySlot) }
 
 // startOf is start for the cells of some slots.
 func (r *Record) startOf(has func(schema.Slot) bool) (cells []lens.Cell) {

@@ -65,7 +65,16 @@ func (r *Record) open(stored string) error {
 			r.last = max(r.last, r.Cells[i].Position)
 		}
 		return nil
+	} else if err := r.read(stored); err != nil || r.originals <= len(r.Cells) {
+		return err
 	}
+	return errMalformedLedger
+}
+
+var errMalformedLedger = fmt.Errorf("a record's ledger: %w", wire.ErrMalformed)
+
+// read reads a stored ledger that is not empty.
+func (r *ledger) read(stored string) error {
 	in := wire.NewReader(stored)
 	if format := in.Uint(); format != ledgerFormat {
 		return fmt.Errorf("a record's ledger has format %d, and this release reads only %d", format, ledgerFormat)
@@ -73,8 +82,8 @@ func (r *Record) open(stored string) error {
 	r.originals, r.last, r.sound, r.unchecked, r.checkpoint = int(in.Uint32()), in.Uint(), in.Uint(), int(in.Uint32()), in.Text()
 	history := in.Rest()
 	r.history = unsafe.Slice(unsafe.StringData(history), len(history)) // it has no spare capacity, so nothing writes to it
-	if in.Err() != nil || r.originals > len(r.Cells) {
-		return fmt.Errorf("a record's ledger: %w", wire.ErrMalformed)
+	if in.Err() != nil {
+		return errMalformedLedger
 	}
 	return nil
 }
@@ -134,17 +143,22 @@ func Install(r *Record, s *lens.Step, revision uint64, note string) {
 		r.ledger = ledger{originals: len(r.Cells)}
 		r.append(&entry{kind: birthEntry, revision: revision, stamp: s.Stamp, op: s.Op, note: partOf(note, lens.Key{})})
 	default:
-		e := entry{revision: revision, stamp: s.Stamp, op: s.Op, effect: *effectOf(s)}
-		if s.Op != nil {
-			e.note = partOf(note, lens.Key{})
-		} else {
-			e.note = partOf(note, s.Key)
-		}
+		e := stepEntryOf(s, revision, note)
 		if s.Op != nil || e.note != "" || len(e.effect.Cells)+len(e.effect.Closed) > 0 {
 			r.append(&e)
 		}
 	}
 	r.last = max(r.last, s.Stamp.Position)
+}
+
+func stepEntryOf(s *lens.Step, revision uint64, note string) entry {
+	e := entry{revision: revision, stamp: s.Stamp, op: s.Op, effect: *effectOf(s)}
+	if s.Op != nil {
+		e.note = partOf(note, lens.Key{})
+	} else {
+		e.note = partOf(note, s.Key)
+	}
+	return e
 }
 
 var noEffect lens.Effect

@@ -80,29 +80,64 @@ func (res *Resolver) Amends(table schema.Slot) bool {
 func (res *Resolver) NeedsRepair(table schema.Slot, r *Record) bool {
 	if r.Public() == nil || r.sound == 0 || res.LastAmendment() <= r.sound {
 		return false
-	}
-	for _, raw := range r.entries(0) {
-		if raw.kind() == stepEntry && res.usesAmendedLens(table, raw, r.sound) {
-			return true
-		}
+	} else if res.hasAmendedStep(table, r) {
+		return true
 	}
 	r.sound = res.revision
 	return false
 }
 
-// usesAmendedLens reports whether an entry writes to a field with a lens that was amended after the entry, and after a revision.
-func (res *Resolver) usesAmendedLens(table schema.Slot, raw rawEntry, after uint64) bool {
-	head, _ := raw.head() // most entries are older than the lens, so the rest need not be decoded
+// LedgerNeedsRepair is [Resolver.NeedsRepair] for a record of which only the stored ledger has been read. It is true if that is damaged.
+//
+// Few records need a repair, and to read one whole costs far more than to ask. One that has had steps since its ledger was stored needs
+// none unless this or [Resolver.StepMayNeedRepair] holds.
+func (res *Resolver) LedgerNeedsRepair(table schema.Slot, stored string) bool {
+	var r Record
+	return stored != "" && (r.read(stored) != nil || r.sound != 0 && res.LastAmendment() > r.sound && res.hasAmendedStep(table, &r))
+}
+
+// StepMayNeedRepair reports whether a record may need a repair because of a step. Its arguments are those of [Install].
+func (res *Resolver) StepMayNeedRepair(s *lens.Step, revision uint64, note string) bool {
+	if effectOf(s).Kind == lens.Put {
+		return res.LedgerNeedsRepair(s.Key.Table, note)
+	} else if !res.usesAmendedLens(s.Key.Table, revision, 0, anySlot) {
+		return false
+	}
+	e := stepEntryOf(s, revision, note)
+	return res.writesAmended(s.Key.Table, &e, 0)
+}
+
+func (res *Resolver) hasAmendedStep(table schema.Slot, r *Record) bool {
+	for _, raw := range r.entries(0) {
+		// Most entries are older than the lens, and need not be decoded.
+		if raw.kind() == stepEntry && res.usesAmendedLens(table, raw.revision(), r.sound, anySlot) && res.writesAmended(table, raw.decode(), r.sound) {
+			return true
+		}
+	}
+	return false
+}
+
+// writesAmended reports whether an entry writes to a field with a lens that was amended after the entry, and after a revision.
+func (res *Resolver) writesAmended(table schema.Slot, e *entry, after uint64) bool {
+	written := e.written()
+	return res.usesAmendedLens(table, e.revision, after, func(amended schema.Slot) bool {
+		return slices.ContainsFunc(written, func(slot schema.Slot) bool { return res.sameField(slot, amended) })
+	})
+}
+
+// usesAmendedLens reports whether a table had a lens at a revision that was amended later, and after another, and whose slot matters.
+func (res *Resolver) usesAmendedLens(table schema.Slot, revision, after uint64, matters func(schema.Slot) bool) bool {
 	for _, a := range res.amendments {
 		for _, amended := range a.slots {
-			wasUsed := a.revision > max(after, head.revision) && amended.Version() <= res.era(head.revision).latest && res.t.Slot(amended).Def.Table == table
-			if wasUsed && slices.ContainsFunc(raw.decode().written(), func(slot schema.Slot) bool { return res.sameField(slot, amended) }) {
+			if a.revision > max(after, revision) && amended.Version() <= res.era(revision).latest && res.t.Slot(amended).Def.Table == table && matters(amended) {
 				return true
 			}
 		}
 	}
 	return false
 }
+
+func anySlot(schema.Slot) bool { return true }
 
 // written returns the slots that an entry writes.
 func (e *entry) written() []schema.Slot {

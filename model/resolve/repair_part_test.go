@@ -18,6 +18,7 @@ import (
 func init() {
 	story.BeforeRepair = func(res *resolve.Resolver, key lens.Key, r *resolve.Record) {
 		repairsAlike(res, key, r)
+		law(res.LedgerNeedsRepair(key.Table, res.Pack(key.Table, r.WithoutClaims())), "a ledger tells that its record needs a repair", key)
 		if repair := res.Repair(key, r, 0, func(lens.Key) *resolve.Record { return nil }); repair.IsIdle {
 			isAlike := res.ReunitedClaims(key.Table, reopen(res, key.Table, r.WithoutClaims())) == res.ReunitedClaims(key.Table, must.Get(resolve.Open(*repair.Effects[0].Whole, repair.Note)))
 			law(isAlike, "an idle repair leaves the claims as they are", key)

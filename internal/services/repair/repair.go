@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -157,12 +156,10 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 	err := s.leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
 		v, resolver := r.Space(name), r.Facts().Resolver
 		pace := pacer{slowdown: s.slowdown, since: time.Now()}
-		for k := range v.Keys(lens.Key{}) {
-			if pace.rest(ctx); !resolver.Amends(k.Table) {
-				continue
-			}
+		for _, k := range v.MayNeedRepair(resolver, func() { pace.rest(ctx) }) {
+			pace.rest(ctx)
 			if record := v.Whole(k); resolver.NeedsRepair(k.Table, record) && resolver.Repair(k, record, v.Head()+1, v.Whole).Visible {
-				keys = append(keys, lens.Key{Table: k.Table, ID: strings.Clone(k.ID)})
+				keys = append(keys, k)
 			}
 		}
 		return nil

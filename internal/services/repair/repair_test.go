@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,7 +77,12 @@ func amend(t *testing.T, operator *admin.Client) {
 
 func TestAnAmendmentRepairsRecordsThatNobodyTouches(t *testing.T) {
 	t.Parallel()
-	_, operator := raced(t, 0)
+	nodes, operator := raced(t, 0)
+	for isFolded := false; !isFolded; { // so that one space's races are in its pages, and the others' in their tails
+		isFolded = slices.ContainsFunc(nodes, func(n nodetest.Node) bool {
+			return n.Cluster.Leads(n.Shards.Of(spaces[0])) && n.Fold(t.Context(), spaces[0]) == nil
+		})
+	}
 	amend(t, operator)
 	for _, space := range spaces {
 		expect(t, operator, space, merged)

@@ -41,6 +41,9 @@ func (w *work) tellLosers() {
 
 // repairRecord repairs a record after an amendment, if it needs that, and notes whether that has queued notices.
 func (w *work) repairRecord(key lens.Key) {
+	if !w.marks.MayNeedRepair(key) {
+		return
+	}
 	find := func(key lens.Key) *resolve.Record { return w.marks.Record(key.Table, key.ID) }
 	record := find(key)
 	if !w.resolver.NeedsRepair(key.Table, record) {
