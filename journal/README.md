@@ -393,3 +393,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [A hot crew at its true pace](hot-crews-at-their-pace.md)
 - [What waking up costs a node](wake-ups.md)
 - [What waits when a zone is lost](a-lost-zone.md)
+- [Making the fleet honest, and then cheap](a-cheap-fleet.md)

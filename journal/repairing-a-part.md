@@ -59,3 +59,24 @@ Every repair in the resolver's tests is now made both ways, and must give the sa
 
 A repair that changes anything logs the record's whole ledger and all its conflicts. For a busy record that is hundreds of kilobytes, which the leader packs, the deputy unpacks and a fold packs again: folds took 3.6 s of the remaining 21.
 To log only the changed steps needs a new kind of entry. The sweep's 2.5 s is mostly replays that it throws away, because they change nothing or an edit has come first.
+
+## Asking the ledger first
+
+On 30 real nodes, with two weeks of history in each space, a rollback with an amendment took over four minutes to drain. In the 20 s from 16 s after it, repairs before edits were 19% of the nodes' CPU.
+Reading cold records was about as much, and reading tails again for the new catalog 8%.
+
+We played 31 such spaces on one node. Of 6,656 records that edits had to ask about, 5,691 needed no repair, 454 had an idle one, 281 one that no device could see, and 230 a visible one.
+Each was read whole to find that out, with all the conflicts of its page, and the sweep did so for every record. Now both [ask the stored ledger and the tail's steps](../model/resolve/repair.go) first.
+
+| CPU seconds, side by side on a busy machine | Before | After |
+|---|---|---|
+| The sweep's search | 3.9 | 2.3 |
+| Repairs before edits | 1.7 | 1.3 |
+
+That is 2 of the node's 38 s, which took 28 s with no rollback. **So most of an amendment's cost stands:** replays, the logging of whole ledgers, the folds that those bring forward, and heads that are derived again.
+
+| Not built | |
+|---|---|
+| Skip a field that nobody wrote in the amended version | Unsound. The lens also cuts and merges the writes of older versions |
+| Follow the steps from before the lens, and do not decide them again | To follow a step on a field with a lens costs nearly as much, and most steps in the real profile were later than the lens |
+| Call a repair idle if it leaves the checkpoint as it was | It would save logging some of the 281. But those are the longest histories, and each new leader would replay them again until they expire |

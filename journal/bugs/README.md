@@ -1844,3 +1844,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A second starved node kept its shards](a-second-starved-node-keeps-its-shards.md)
 - [A full leader was never relieved](full-leader-is-never-relieved.md)
 - [A new version stalls live edits](a-new-version-stalls-live-edits.md)
+- [The fleet checked the logs while repairs were still adding to them](fleet-checks-before-repairs-end.md)
