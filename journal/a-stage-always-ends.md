@@ -36,7 +36,7 @@ So while a current replica of the parent is frozen and not yet closed, every exi
 ## What it costs
 
 - The question was a linearizable read. At a busy shard it is now one call to the leader, and at an idle one it is a commit.
-- A pass with late edits to another group ends after 50 ms, where others have 250.
+- A pass with late edits to another group ends after 20 ms, where others have 250.
 - A guest's span that is ruled out has lost its work, and its space takes part in no span for five seconds.
 
 ## What remains

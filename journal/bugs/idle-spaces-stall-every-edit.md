@@ -22,3 +22,5 @@ Our first idea was to watch every space whose tail is long enough for a fold und
 The finder's script gave a p99 of 23 ms, against 31 ms before the spaces were made, in one run on a busy machine.
 
 **Cost.** Each space that has been edited since its replica was loaded takes about 70 bytes more. A shortage of memory no longer hastens the fold of a space that has been idle for a minute, whose marks can simply be dropped.
+
+**Memory.** The finder also saw that the memos of such spaces took about twice what was counted. A heap profile put most of that in each space's fixed parts, which are now counted too. The case `idle` of `make bench-contain` has 256,000 such spaces.

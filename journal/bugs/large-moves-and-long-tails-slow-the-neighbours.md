@@ -14,3 +14,8 @@
 **Test.** `TestAnEditWaitsBehindOneWideTransactionAtMost` in `internal/shard/lead`, and `TestARecordWithALongTailIsReadWithoutCopyingItAgainAndAgain` in `internal/shard/machine`. That read took 1,296 bytes for each op before the fix.
 
 **Cost.** Large moves on one shard take turns, and each step may wait 100 ms more. The benchmark made 21 moves both before and after. One move of the largest size is still installed in one piece, and was not measured.
+
+**It came back.** An independent test of the limits, by a model, found `moves` failing steadily, with 253 to 326 ms. We had profiled a follower. The leader's profile showed both of its cores in the steps of four moves, each of which took about 300 ms and never yielded.
+Go then looks at the network only every 10 ms, and an ack needs a dozen turns.
+
+**Second fix.** A step of a move yields whenever it reads or writes a row, as deciding edits already did. On four cores of a busy machine the p99 fell from 292 and 350 ms to 109, and the median from 72 and 104 ms to 15. The attacker made 10 moves, against 10 and 12. The test is `TestEachStepOfALargeMoveOffersItsCoreAtEveryRecord` in `internal/shard/routing`.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a push took effect on both shards together. The utility's space was staged first, and stayed so while the merges were computed, for up to half a second each time. On one shard, a pass held both spaces for 250 ms in the same way.
 
-**Fix.** [A guest's stage is ruled out](../a-stage-always-ends.md) once it has kept work waiting for 62 ms more than its commits need, and a guest's pass ends after 50 ms. The finder's story then gave a p99 of 33 ms, in one run on a busy machine.
+**Fix.** [A guest's stage is ruled out](../a-stage-always-ends.md) once it has kept work waiting for 62 ms more than its commits need, and a guest's pass ends after 20 ms. The finder's story then gave a p99 of 33 ms, in one run on a busy machine.
 
 **Tests.** `TestWorkDoesNotWaitTheUsualTimeForTheStageOfAnotherGroup` in `internal/shard/routing`, and the case `guest` of `make bench-contain`.
 

@@ -16,6 +16,8 @@ import (
 const (
 	callTime = 50 * time.Millisecond
 	passTime = 250 * time.Millisecond
+	// guestTime replaces passTime if the pass holds a space of another group than its edits were sent to.
+	guestTime = 20 * time.Millisecond
 )
 
 func (d *Decider) answer(ctx context.Context, shard uint32, encoded []byte) ([]byte, error) {
@@ -125,7 +127,7 @@ func (d *Decider) timerOf(p *plan, tx *lead.Tx) (isOver func() bool) {
 		limit = tx.PromptTime()
 	}
 	if p.isGuest && (p.least > 0 || !p.isWhole) { // another group waits, and little is lost if it ends early
-		limit = min(limit, callTime)
+		limit = min(limit, guestTime)
 	}
 	return func() bool { return d.config.Now().Sub(began) > limit }
 }

@@ -80,6 +80,8 @@ type Mover struct {
 	decider *decide.Decider
 	// fileQuota is the most bytes of files that a space may have, or 0.
 	fileQuota uint64
+	// NewYield returns what one step of a move yields by. Only tests replace it.
+	NewYield func() func()
 
 	turns      sync.Map // a space -> a channel that is closed when the node has stopped working on its move
 	unfinished sync.Map // a space -> nothing, if it may have a move that is
@@ -89,7 +91,7 @@ type Mover struct {
 
 // NewMover returns a mover that answers calls at once. It needs [Mover.Run].
 func NewMover(c *Client, decider *decide.Decider, fileQuota uint64) *Mover {
-	m := &Mover{Client: c, decider: decider, fileQuota: fileQuota}
+	m := &Mover{Client: c, decider: decider, fileQuota: fileQuota, NewYield: func() func() { return new(pause.Yielder).Yield }}
 	moveMethod.Handle(c.leader, m.move)
 	acceptMethod.Handle(c.leader, m.accept)
 	noticesMethod.Handle(c.leader, m.receiveNotices)
@@ -143,6 +145,7 @@ func (m *Mover) move(ctx context.Context, shard uint32, order moveOrder) (answer
 		var parcel *move.Parcel
 		var isOwn bool
 		err := m.leader.Do(ctx, shard, order.From, func(tx *lead.Tx) (err error) {
+			defer m.standBack(tx)()
 			if parcel, answer = move.Pack(tx.View), (moveAnswer{}); parcel == nil {
 				parcel, err = m.begin(shard, tx, &order, &answer)
 				isOwn = true
@@ -163,6 +166,9 @@ func (m *Mover) move(ctx context.Context, shard uint32, order moveOrder) (answer
 		}
 	}
 }
+
+// standBack has a step of a move yield to all other work, since one of a large family takes a core for tenths of a second (P17).
+func (m *Mover) standBack(tx *lead.Tx) (stop func()) { return tx.YieldBy(m.NewYield()) }
 
 // begin freezes what an order names. If it returns no parcel, the answer says why there is nothing to do.
 func (m *Mover) begin(shard uint32, tx *lead.Tx, order *moveOrder, answer *moveAnswer) (parcel *move.Parcel, err error) {
@@ -303,6 +309,7 @@ func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (d
 	}
 	var ordering decide.Ordering
 	err = m.leader.DoRegardless(ctx, shard, parcel.From, func(tx *lead.Tx) error {
+		defer m.standBack(tx)()
 		if done = (Departure{}); tx.Epoch() == parcel.Epoch { // otherwise the destination may since have lost its reply
 			done = Departure{move.Finish(tx, answer.Reply), answer.Arrived}
 			ordering = decide.Farewell(tx, parcel.Seats())
@@ -317,6 +324,7 @@ func (m *Mover) accept(ctx context.Context, shard uint32, d delivery) (answer ac
 	var arrived *move.Parcel
 	var ordering decide.Ordering
 	err := m.leader.DoRegardless(ctx, shard, d.To, func(tx *lead.Tx) error {
+		defer m.standBack(tx)()
 		parcel, err := move.DecodeParcel(d.Parcel)
 		if answer, arrived = (acceptance{IsBehind: parcel.Epoch != tx.Epoch() || parcel.Revision > tx.Facts().Revision()}), nil; err != nil || answer.IsBehind {
 			return err

@@ -40,6 +40,7 @@ type node struct {
 	member  *cluster.Node
 	leader  *lead.Leader
 	decider *decide.Decider
+	mover   *routing.Mover
 	writers uint64
 	// isGateShut has it work as it must while some node runs release 0.3.
 	isGateShut bool
@@ -67,7 +68,7 @@ func newNode(t *testing.T, patience time.Duration) *node {
 	<-n.member.Formed()
 	n.decider = decide.New(decide.Config{Leader: n.leader, Quotas: quota.Default})
 	n.Client = routing.New(n.member, must.Get(routing.NewCatalog()), n.leader)
-	routing.NewMover(n.Client, n.decider, 0)
+	n.mover = routing.NewMover(n.Client, n.decider, 0)
 	n.evolve(func(c *schema.Catalog) (schema.Entry, bool, error) {
 		return migration.Publish(c, must.Get(migration.Parse("1.yaml", []byte(jobs))))
 	})

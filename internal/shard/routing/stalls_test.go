@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,4 +120,23 @@ func TestNoSpaceIsStagedForAnArbiterThatASplitHasFrozen(t *testing.T) {
 	isStaged := func() bool { return n.leader.Replica(n.Of(first.space)).IsStaged(first.space) }
 	first.pushUntil(func() bool { return isStaged() || n.head(first.space) == 1 }, inTurn(5, first, second)...)
 	n.expect(isStaged(), false)
+}
+
+func TestEachStepOfALargeMoveOffersItsCoreAtEveryRecord(t *testing.T) {
+	const readings = 100
+	n, ana := withJobs(t)
+	for i := range readings {
+		ana.push(ana.edit(fmt.Sprintf(`{"op": "create", "collection": "readings", "id": "%d", "set": {"job": "j"}}`, i)))
+	}
+	var longSteps atomic.Int32
+	n.mover.NewYield = func() func() {
+		offers := 0
+		return func() {
+			if offers++; offers == readings {
+				longSteps.Add(1)
+			}
+		}
+	}
+	n.moveJob("j", a, b)
+	n.expect(longSteps.Load() >= 3, true)
 }

@@ -52,6 +52,13 @@ func (tx *Tx) Basis() command.Basis {
 	return command.Basis{Revision: tx.Revision() + tx.inherited.revisions, Catalog: tx.facts.Revision(), Epochs: uint64(len(tx.facts.Epochs))}
 }
 
+// YieldBy has a function called whenever the transaction reads or writes a row, until stop is. So work on thousands of records can let
+// other spaces have the core, with no help from its loops.
+func (tx *Tx) YieldBy(yield func()) (stop func()) {
+	tx.yield = yield
+	return func() { tx.yield = nil }
+}
+
 // Size returns about how many bytes the transaction has written.
 func (tx *Tx) Size() int { return tx.size }
 
@@ -66,6 +73,7 @@ func (tx *Tx) Delete(kind Kind, key string) {
 }
 
 func (tx *Tx) write(row command.Row) {
+	tx.mayYield()
 	tx.size += len(row.Key) + len(row.Value)
 	tx.written.Write(row)
 	if tx.rowCache != nil {
