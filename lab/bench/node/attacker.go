@@ -47,7 +47,7 @@ func (a *attacker) bearer() string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.token == "" {
-		a.token = a.cluster.servers[0].token(auth.Grant{Subject: "mallory", Write: []string{"north:*"}})
+		a.token = a.cluster.servers[0].token(auth.Grant{Subject: "mallory", Write: []string{"north:*", "north-*:*"}})
 	}
 	return a.token
 }

@@ -2,12 +2,9 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
-	"log"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,11 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 var (
@@ -28,53 +21,56 @@ var (
 )
 
 const (
-	bystanderSpace = "south:crew"
-	// The bystanders send an edit each at fixed times, whether or not the last was answered in time.
-	bystanders, bystanderGap = 24, 120 * time.Millisecond
-	// bystanderPatience is how long an edit may take before it counts as never acknowledged.
-	bystanderPatience = 10 * time.Second
-	// bystandersVariable is set in the environment of the bystanders' process.
-	bystandersVariable = "SHAPESHIFT_BENCH_BYSTANDERS"
 	// promisedP99 is the most that P17 allows.
 	promisedP99 = 250 * time.Millisecond
-	// slowAck is the time beyond which -v lists an edit.
-	slowAck = 125 * time.Millisecond
 	// fatalMemory is the size at which a node is killed, so that the benchmark cannot take the machine with it.
 	fatalMemory = 4 << 30
 )
 
-// measureContainment runs each attack on three fresh nodes with one shard, so that the attacker shares
+// measureContainment runs each attack on three fresh nodes, nearly always with one shard, so that the attacker shares
 // everything with the group whose acks are timed. It fails if any attack breaks P17.
 func measureContainment() {
-	var broken []string
-	fmt.Printf("%-12s %9s %9s %9s  %s\n", "attack", "ack p50", "ack p99", "memory", "what the attacker got")
+	var all []preparedAttack
 	for _, a := range attacks {
-		if *attackNames != "" && !slices.Contains(strings.Split(*attackNames, ","), a.name) {
-			continue
-		}
-		timeBystanders := startBystanders()
-		c := newCluster(3, "--shards=1").start()
-		running, stop := context.WithTimeout(ctx, *attackTime)
-		mallory := &attacker{cluster: c, ctx: running, got: map[string]int{}}
-		var peak atomic.Int64
-		var all sync.WaitGroup
-		all.Go(func() { a.run(mallory) })
-		all.Go(func() { c.watchMemory(running, &peak) })
-		if *profile != "" {
-			all.Go(func() { c.servers[0].saveProfile(a.name, *attackTime) })
-		}
-		acks := timeBystanders(c.bystanderPlan(running))
-		stop()
-		all.Wait()
-		fmt.Printf("%-12s %9s %9s %6d MB  %s\n", a.name, percentile(acks, 50), percentile(acks, 99), peak.Load()>>20, mallory.summary())
-		c.remove()
-		if acks[len(acks)*99/100] > promisedP99 || peak.Load() > fatalMemory {
+		all = append(all, preparedAttack{a.name, 1, func(mallory *attacker) func() { return func() { a.run(mallory) } }})
+	}
+	var broken []string
+	fmt.Printf("%-10s %8s %8s %8s %8s %8s  %s\n", "attack", "ack p50", "ack p99", "devices'", "of 20 KB", "memory", "what the attacker got")
+	for _, a := range append(all, preparedAttacks...) {
+		if isChosen := *attackNames == "" || slices.Contains(strings.Split(*attackNames, ","), a.name); isChosen && !a.isContained() {
 			broken = append(broken, a.name)
 		}
 	}
 	if len(broken) > 0 {
 		check(fmt.Errorf("P17 is broken by: %s", strings.Join(broken, ", ")))
 	}
+}
+
+func (a *preparedAttack) isContained() bool {
+	c := newCluster(3, fmt.Sprint("--shards=", a.shards)).start()
+	defer c.remove()
+	mallory := &attacker{cluster: c, ctx: ctx, got: map[string]int{}}
+	run, others := a.prepare(mallory), c.startBystanders()
+	end := time.Now().Add(*attackTime)
+	running, stop := context.WithDeadline(ctx, end)
+	mallory.ctx = running
+	var peak atomic.Int64
+	var all sync.WaitGroup
+	all.Go(run)
+	all.Go(func() { c.watchMemory(running, &peak) })
+	for i := 0; i < len(c.servers) && *profile != ""; i++ {
+		all.Go(func() {
+			c.servers[i].saveProfile(fmt.Sprint(a.name, "-", i), *attackTime)
+			c.servers[i].save(fmt.Sprint(a.name, "-", i, ".heap"), "heap")
+		})
+	}
+	took := others.writeUntil(end)
+	stop()
+	all.Wait()
+	fmt.Printf("%-10s %8s %8s %8s %8s %5d MB  %s\n", a.name,
+		percentile(took[0], 50), percentile(took[0], 99), percentile(took[1], 99), percentile(took[2], 99), peak.Load()>>20, mallory.summary())
+	isSlow := func(sorted []time.Duration) bool { return sorted[len(sorted)*99/100] > promisedP99 }
+	return !slices.ContainsFunc(took[:], isSlow) && peak.Load() <= fatalMemory
 }
 
 func percentile(sorted []time.Duration, p int) string {
@@ -96,89 +92,5 @@ func (c *cluster) watchMemory(ctx context.Context, peak *atomic.Int64) {
 				}
 			}
 		}
-	}
-}
-
-// A bystanderPlan says where each bystander writes, with which token, and when they all stop.
-type bystanderPlan struct {
-	URLs, Tokens [bystanders]string
-	End          time.Time
-}
-
-func bystanderName(i int) string { return fmt.Sprint("bystander-", i) }
-
-func (c *cluster) bystanderPlan(running context.Context) (plan bystanderPlan) {
-	plan.End, _ = running.Deadline()
-	for i := range bystanders {
-		s := c.servers[i%len(c.servers)]
-		plan.URLs[i], plan.Tokens[i] = s.URL, s.token(auth.Grant{Subject: bystanderName(i), Write: []string{bystanderSpace}})
-	}
-	return plan
-}
-
-// startBystanders runs this program again, and returns a function that has it carry out a plan. In the attacker's
-// process, the bystanders would wait for Go's scheduler behind thousands of goroutines, even while the nodes are idle.
-func startBystanders() func(bystanderPlan) []time.Duration {
-	child := exec.Command(must(os.Executable()), os.Args[1:]...)
-	child.Env, child.Stderr = append(os.Environ(), bystandersVariable+"=1"), os.Stderr
-	in, out := must(child.StdinPipe()), must(child.StdoutPipe())
-	check(child.Start())
-	return func(plan bystanderPlan) (acks []time.Duration) {
-		check(json.NewEncoder(in).Encode(plan))
-		check(json.NewDecoder(out).Decode(&acks))
-		check(child.Wait())
-		return acks
-	}
-}
-
-// beBystanders is the work of that other process.
-func beBystanders() {
-	var plan bystanderPlan
-	check(json.NewDecoder(os.Stdin).Decode(&plan))
-	check(json.NewEncoder(os.Stdout).Encode(plan.run()))
-}
-
-// run returns how long each edit took from the moment that it was due, in order. It checks that the
-// last acknowledged edit of each writer can be read.
-func (plan *bystanderPlan) run() (acks []time.Duration) {
-	var mu sync.Mutex
-	var all sync.WaitGroup
-	end := plan.End
-	for i := range bystanders {
-		name, client := bystanderName(i), admin.New(plan.URLs[i], plan.Tokens[i])
-		client.Patience = bystanderPatience
-		all.Go(func() {
-			acknowledged, due := uint64(0), time.Now().Add(bystanderGap*time.Duration(i)/bystanders)
-			for ; due.Before(end); due = due.Add(bystanderGap) {
-				time.Sleep(time.Until(due))
-				op := lens.NamedOp{Op: "create", Collection: "inspections", ID: name, Set: map[string]any{"title": fmt.Sprint(acknowledged + 1)}}
-				patient, cancel := context.WithDeadline(ctx, due.Add(bystanderPatience))
-				verdicts, err := client.Submit(patient, bystanderSpace,
-					model.Edits{Version: 1, Writer: name, Edits: []model.Edit{{Seq: acknowledged + 1, Ops: []lens.NamedOp{op}}}})
-				cancel()
-				took := bystanderPatience
-				if err == nil && verdicts[0].Status == model.Applied {
-					took, acknowledged = time.Since(due), acknowledged+1
-				}
-				if *verbose && took > slowAck {
-					log.Printf("  %s, due at %.2f s, took %d ms", name, (*attackTime - end.Sub(due)).Seconds(), took.Milliseconds())
-				}
-				mu.Lock()
-				acks = append(acks, took)
-				mu.Unlock()
-				if !due.Add(bystanderGap).Before(end) && took < bystanderPatience {
-					checkTitle(client, name, fmt.Sprint(acknowledged))
-				}
-			}
-		})
-	}
-	all.Wait()
-	slices.Sort(acks)
-	return acks
-}
-
-func checkTitle(client *admin.Client, id, want string) {
-	if record, _, err := client.Record(ctx, bystanderSpace, "inspections", id, 1); err == nil && record["title"] != want {
-		check(fmt.Errorf("%s reads %v after edit %s was acknowledged", id, record, want))
 	}
 }

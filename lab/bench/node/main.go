@@ -42,6 +42,8 @@ var (
 
 var ctx = context.Background()
 
+var adminGrant = auth.Grant{Subject: "ops", Admin: true}
+
 var benchmarks = map[string]func(){
 	"live": measureLive, "storm": measureStorm, "overload": measureOverload, "catchup": measureCatchUp, "disk": measureDisk,
 	"idle": measureIdle, "reads": measureReads, "contain": measureContainment, "outage": measureOutages, "costs": searchCosts,
@@ -108,7 +110,7 @@ func newCluster(nodes int, args ...string) *cluster {
 	}))
 	for _, node := range c.Nodes {
 		s := &server{Node: node, cluster: c}
-		s.admin = admin.New(s.URL, s.token(auth.Grant{Subject: "ops", Admin: true}))
+		s.admin = admin.New(s.URL, s.token(adminGrant))
 		s.admin.Patience = time.Minute
 		c.servers = append(c.servers, s)
 	}

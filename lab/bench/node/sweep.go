@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"log"
 	"math"
 	"os"
 	"os/exec"
@@ -77,6 +78,9 @@ func playFlood(name string, rate int, kills bool) (f flood) {
 	var beside sync.WaitGroup
 	options := c.options()
 	options.Began = func() {
+		if *profile != "" {
+			beside.Go(func() { c.servers[1].saveProfile("sweep-"+name, *overloadFor) })
+		}
 		beside.Go(func() {
 			if f.leaders, f.voters = c.changes(); kills {
 				time.Sleep(*overloadFor * 3 / 4)
@@ -106,6 +110,9 @@ func playFlood(name string, rate int, kills bool) (f flood) {
 		if f.peakBytes = max(f.peakBytes, second.Servers.MaxBytes); second.T >= 0 {
 			verdicts = append(verdicts, int(second.Applied+second.Rejected))
 		}
+	}
+	if *verbose {
+		log.Print("verdicts in each second: ", verdicts)
 	}
 	loaded := verdicts[:min(len(verdicts), int(overloadFor.Seconds()))]
 	f.mean, f.worst = sum(loaded)/len(loaded), slowestWindow(verdicts)
