@@ -171,3 +171,18 @@ These are the runs with the bystanders in their own process, on a quiet machine,
 garbage collector now lets a heap grow fivefold when the machine has memory to spare, and this one had 125 GB. The same attack with `GOGC=100`, side by side with the run of 1,321 ms, gave 228 ms and 1,025 MB.
 Our guess is that memory which a virtual machine has never touched is slow to get. We did not confirm that. The next thing to try is to size the collector's extra room by the part of the heap that has pointers, since
 large buffers cost it almost nothing. That needs the cost of a live edit to be measured again.
+
+## Devices among the bystanders
+
+The bystanders used only HTTP, which has no lanes. There are now also nine Go clients that make small edits, and three whose edits have 20 KB and so queue as backlogs do. Each kind has its own p99, and each must be within 250 ms.
+
+An independent test had suspected that one subject's pushes could fill a lane while they wait for that subject's turn at the leader. The case `rivals` tries that, with 36 devices that merge long texts in 18 spaces.
+Its first run, on cores that tests were also using, gave the large edits 1,032 ms against 275 for the others. So we built a limit, in the commit "Let one subject hold only half of a lane's places". On cores of their own it gained nothing, and it was removed:
+
+| P99 of the large edits, ms, on a busy machine | Without the limit | With it |
+|---|---|---|
+| Texts of 20 KB, on four cores | 53, 50 | 51, 39 |
+| Texts of 60 KB, on four cores | 48, 82 | 43, 62 |
+| Texts of 28 KB, on two cores | 58, 70 | 65, 126 |
+
+We think that the gateway already does enough: a subject queues only 16 ms of priced work for a shard, and groups take turns for the next free place.

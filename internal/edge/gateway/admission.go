@@ -128,7 +128,6 @@ func (a *admission) enterLive(shard uint32, space string, isLate bool) (*rota, e
 // A backlog is a push on its way through admission. It goes to its shards in short turns, one after another.
 type backlog struct {
 	*admission
-	subject      string // or empty, if that has no limits
 	edits, bytes int
 	whole        int    // the edits of the device's whole backlog, as far as that is known
 	leave        func() // nil until it has entered the window
@@ -149,7 +148,7 @@ func (b *backlog) next(ctx context.Context, shard uint32, space string, isLate b
 	} else if max(b.whole, b.edits, b.bytes/windowEditBytes) <= middlingEdits {
 		l = lanes.middling
 	}
-	return l.inTurn(ctx, b.subject, space, func() (err error) {
+	return l.inTurn(ctx, space, func() (err error) {
 		if b.leave == nil {
 			if b.leave, err = b.window.enter(ctx, b.edits, b.bytes); err != nil {
 				return err
@@ -177,7 +176,7 @@ func (b *backlog) end() {
 func (a *admission) pull(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
 	lanes, began := a.lanesOf(shard), time.Now()
 	l := lanes.pulls
-	err := l.inTurn(ctx, "", space, func() error {
+	err := l.inTurn(ctx, space, func() error {
 		err := a.pages.await(ctx, work)
 		if err == errStalled {
 			l.dismiss()

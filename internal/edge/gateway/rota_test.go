@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,7 +21,7 @@ func newQueue(t *testing.T) *queue { return &queue{t: t, lane: newLane(0, pullsP
 func (q *queue) add(ctx context.Context, names ...string) {
 	for _, name := range names {
 		space, _, _ := strings.Cut(name, "#")
-		go q.lane.inTurn(ctx, "", space, func() error {
+		go q.lane.inTurn(ctx, space, func() error {
 			q.served = append(q.served, name)
 			return nil
 		})
@@ -95,7 +94,7 @@ func TestASlowSpaceLeavesPlacesForItsNeighbours(t *testing.T) {
 		l, release := newBacklogLane(), make(chan struct{})
 		var hot, calm atomic.Int32
 		push := func(space string, begun *atomic.Int32) {
-			go l.inTurn(t.Context(), "", space, func() error {
+			go l.inTurn(t.Context(), space, func() error {
 				begun.Add(1)
 				<-release
 				return nil
@@ -114,28 +113,6 @@ func TestASlowSpaceLeavesPlacesForItsNeighbours(t *testing.T) {
 		close(release)
 		if synctest.Wait(); hot.Load() != 200 || len(l.shares) != 0 {
 			t.Errorf("%d of 200 pushes have run, and %d spaces are remembered", hot.Load(), len(l.shares))
-		}
-	})
-}
-
-func TestASubjectWhosePushesAreSlowInManySpacesLeavesPlacesForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, slow := newLane(leastBacklogsPerShard, backlogsPerSpace), make(chan struct{})
-		var begun atomic.Int32
-		push := func(subject, space string) {
-			go l.inTurn(t.Context(), subject, space, func() error { begun.Add(1); <-slow; return nil })
-			synctest.Wait()
-		}
-		for i := range 20 {
-			push("mallory", fmt.Sprint("north:", i))
-		}
-		before := begun.Load()
-		if push("ana", "south:crew"); begun.Load() != before+1 {
-			t.Errorf("another subject waits behind %d of its pushes", before)
-		}
-		close(slow)
-		if synctest.Wait(); begun.Load() != 21 || len(l.shares) > 0 {
-			t.Errorf("%d pushes have run, and %d shares are left", begun.Load(), len(l.shares))
 		}
 	})
 }
