@@ -33,6 +33,9 @@ const (
 	// A shard rests for firstRest samples after a handover. If it moves again within relapse of the end of that, the next rest is
 	// restFactor times as long, up to lastRest. So one that is dearer than it seems is not passed around.
 	firstRest, restFactor, lastRest, relapse = 4, 3, 480, 30
+
+	// A node that returns spends up to settling samples on catching up, warming and handshakes. That says nothing of what its work costs.
+	settling = 40
 )
 
 // A Handover is a change of a group's preferred leader, for the sake of load.
@@ -50,6 +53,7 @@ type Balancer struct {
 	now      int    // in samples
 	rests    []rest // by group
 	deputies *Deputies
+	settled  map[string]int // by when each node that has been away will have
 }
 
 type rest struct{ length, end int }
@@ -65,17 +69,28 @@ func (r rest) next(now int) rest {
 // Plan takes in the use of the live nodes. It returns the handovers that are due, and whether any node is busy enough for those.
 func (b *Balancer) Plan(m *Map, usages map[string]Usage, view View) (handovers []Handover, isBusy bool) {
 	if len(b.rests) != len(m.Groups) { // a split changes what the shards hold
-		*b = Balancer{scales: newScales(len(m.Groups)), rests: make([]rest, len(m.Groups))}
+		*b = Balancer{scales: newScales(len(m.Groups)), rests: make([]rest, len(m.Groups)), settled: map[string]int{}}
 	}
 	if b.deputies == nil || b.deputies.layout != m {
 		b.deputies = m.Deputies()
 	}
 	b.now++
+	for _, node := range m.Nodes {
+		if _, hasReported := usages[node.Address]; !hasReported && len(usages) > 0 && view.Nodes[node.Address].Health != Unknown {
+			b.settled[node.Address] = b.now + settling
+		}
+	}
 	carriers := b.weigh(m, newSample(len(m.Groups), usages), view)
 	slices.SortStableFunc(carriers, func(x, y *carrier) int { return cmp.Compare(y.load(), x.load()) })
 	for _, c := range carriers {
 		isBusy = isBusy || c.isBusy()
-		handovers = append(handovers, b.relieve(c)...)
+		isSettling := b.now < b.settled[c.address]
+		if !isSettling || c.wait >= fullWait {
+			handovers = append(handovers, b.relieve(c)...)
+		}
+		if isSettling {
+			c.usualCost = average{}
+		}
 	}
 	return handovers, isBusy
 }

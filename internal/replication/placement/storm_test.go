@@ -107,6 +107,27 @@ func TestAStandInThatIsFullPassesShardsOn(t *testing.T) {
 	}
 }
 
+func TestAZoneThatReturnsKeepsItsShardsWhileItCatchesUp(t *testing.T) {
+	f := newFleet(t, 1, 54, 256, 0, 0)
+	f.evenOut()
+	f.day(60)
+	f.setZone(Silent)
+	f.day(20)
+	f.setZone(Live)
+	before := f.Map
+	for _, chores := range []float64{0.6, 0} {
+		for i := 0; i < len(f.machines); i += 3 {
+			f.machines[i].chores = chores
+		}
+		f.day(30)
+	}
+	for group, g := range before.Groups {
+		if index(g.Leader)%3 == 0 && f.Groups[group].Leader != g.Leader {
+			t.Errorf("%s has lost group %d", g.Leader, group)
+		}
+	}
+}
+
 // BenchmarkStorm prints the tables of journal/one-rule-for-leaders.md.
 func BenchmarkStorm(b *testing.B) {
 	for _, c := range []struct {
