@@ -34,7 +34,7 @@ The second test found two regressions, and mended both: [a full node deleted a s
 | [A full shard stops a space on another](bugs/full-shard-stops-a-space-on-another.md) | Since mended, as its page says | Count a leader with no room as slow. |
 | [A split that begins during a push stops a space](bugs/split-stops-a-space-on-another-shard.md) | Since mended, as its page says | Let a frozen arbiter rule, or have the freeze wait for open spans. |
 | [A much-moved job is never found](bugs/late-edit-never-finds-a-much-moved-job.md) | Since mended, as its page says | Keep each pursuit in the carrier. |
-| [Look-ups wait for a silent node](bugs/every-look-up-waits-for-a-silent-first-node.md) | `lab/open/core/every-look-up-waits-for-a-silent-first-node.mjs` | Begin with the connected node. |
+| [Look-ups wait for a silent node](bugs/every-look-up-waits-for-a-silent-first-node.md) | Since mended, as its page says | Begin with the connected node. |
 | [A part's download starts again](bugs/download-of-a-part-starts-again.md) | Since mended, as its page says | Let a device replace single pages. The check is `checkPages` in `scope/send.go`. |
 
 Only the first was played on release 0.4, which has it too.

@@ -76,3 +76,5 @@ and a browser never repeats an `import()` that has failed: a tablet that started
 An honest 90 needs a feature to go. The largest is to translate newer versions' edits on the server, so that a device needs only the expressions of its own bundle.
 
 [Going back to the same node](homing.md) took the core to 128,807 bytes, and the guard to 129,000. It is needed before the first connection, so it cannot be loaded on demand.
+
+[Keeping the test socket and dialling the spare](a-lost-zone.md) cost about 230 bytes, and took the guard from 133,900 to 134,200.

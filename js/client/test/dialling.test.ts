@@ -1,8 +1,9 @@
 // How a device finds a live node, and spares a busy one.
 
 import { expect, test, vi } from "vitest";
+import { memory } from "../src/storage/memory.js";
 import { Route } from "../src/sync/route.js";
-import { SILENT } from "../src/sync/socket.js";
+import { LOST, SILENT } from "../src/sync/socket.js";
 import { launch } from "./support/device.js";
 import { close, pass, scripted } from "./support/script.js";
 
@@ -33,7 +34,7 @@ test("a device that is moved to a silent node goes on to its own", async () => {
   await launch(1, { ...server.options, url: url[0], home: "north:crew" });
   await (await server.accept()).say(close("moved", { url: url[1] }));
   await pass(500);
-  expect(server.lines.map((line) => new URL(line.url).host[0]).join("")).toBe("aba");
+  expect(hostsOf(server.lines)).toBe("aba");
 });
 
 test("a device leaves a silent zone for the node that answered", async () => {
@@ -44,10 +45,51 @@ test("a device leaves a silent zone for the node that answered", async () => {
   const third = server.lines[3];
   await third.emit("open");
   await pass(750);
-  expect([line.closed, server.lines.map((each) => each.url).slice(3)]).toEqual([
-    true,
-    [third.url, third.url],
-  ]);
+  expect([line.closed, third.closed, server.lines.length]).toEqual([true, false, 4]);
+  expect(third.sent("hello")).toHaveLength(1);
+});
+
+const hostsOf = (lines: { url: string }[]) => lines.map(({ url }) => new URL(url).host[0]).join("");
+
+test("a device that loses its node goes to the spare, if that is one of the app's own", () => {
+  for (let i = 0; i < 20; i++) {
+    const route = new Route(url);
+    const spare = route.urls[3];
+    route.noteSpare(spare + "/");
+    route.noteSpare("http://stranger.example");
+    expect(route.candidates[1]).toBe(spare);
+    route.next({ cause: LOST, reason: "" }, true);
+    expect(route.url).toBe(spare);
+  }
+});
+
+test("the spare outlasts an outage and a launch, behind the node that the device was sent to", async () => {
+  const server = scripted();
+  const options = { ...server.options, url, home: "north:crew", storage: memory() };
+  const { db } = await launch(1, options);
+  await (await server.accept()).say(close("moved", { url: url[1] }));
+  const line = await server.accept();
+  await line.welcome();
+  await line.say({ kind: "pace", quiet: 0, spread: 0, spare: url[4] });
+  await db.close();
+  await launch(1, options);
+  for (let i = 2; i < 11; i++) {
+    while (!server.lines[i]) await pass(10);
+    await server.lines[i].emit("close");
+  }
+  expect(hostsOf(server.lines.slice(2))).toMatch(/^be.be.be./);
+});
+
+test("an idle device in a crowd does not test its link", async () => {
+  const server = scripted();
+  await launch(1, { ...server.options, url });
+  const line = await server.accept();
+  await line.welcome();
+  await line.say({ kind: "pace", quiet: 0, spread: 8000 });
+  await line.level(0);
+  vi.spyOn(Math, "random").mockReturnValueOnce(0.5);
+  while (!line.closed) await pass(500);
+  expect(server.lines).toHaveLength(1);
 });
 
 test("devices seldom try only the nodes of one zone, although the app lists them zone by zone", () => {

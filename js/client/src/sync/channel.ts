@@ -6,7 +6,7 @@ import { ProtocolError, Writer } from "../wire/codec.js";
 import { CHANGE, decodeFrames, splitFrames } from "../wire/decode.js";
 import { encodeFrames } from "../wire/encode.js";
 import { REMEMBERED_CHANGES } from "../wire/frames.js";
-import type { Change, DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
+import type { Change, DeviceFrame, Hello, Pace, ServerFrame } from "../wire/frames.js";
 import { Brevity } from "./brevity.js";
 import type { Inbox } from "./inbox.js";
 import type { Pushes } from "./push.js";
@@ -16,7 +16,7 @@ export class Channel {
   /** Told how long each Pong took. */
   onMeasure: (ms: number) => void = () => {};
   /** What the node has last asked for, in milliseconds. */
-  pace = { quiet: 0, spread: 0 };
+  pace: Omit<Pace, "kind"> = { quiet: 0, spread: 0 };
 
   readonly window = new Window();
   /** Small frames, which go in the next message whatever the window says. */

@@ -214,7 +214,11 @@ export class Link {
         return this.lead(user, signal).finally(() => clearInterval(beating));
       };
       const led = store.tabs.withLock(`connection ${takeovers} ${user}`, lead, signal);
-      await this.sleep(await led.finally(() => clearInterval(probing)), signal);
+      const waitMs = await led.finally(() => {
+        clearInterval(probing);
+        this.options.route.dropAnswered();
+      });
+      await this.sleep(waitMs, signal);
     }
   }
 
@@ -336,7 +340,7 @@ export class Link {
     instead?: Partial<ConnectionOptions>,
   ): Promise<Ending> {
     const { route, WebSocket } = this.options;
-    let hasKept = false;
+    let kept: string; // the spare that the node was last kept with
     try {
       if (signal.aborted) throw signal.reason;
       this.connection = new Connection(store, session, {
@@ -347,8 +351,7 @@ export class Link {
         renew: () => this.renew(),
         onProgress: () => {
           if (!session.welcomed) return;
-          if (!hasKept) this.keepNode();
-          hasKept = true;
+          if (kept !== (kept = route.spare)) this.keepNode();
           this.setReport({ state: "online", ...session.progress });
         },
         ...instead,
