@@ -95,6 +95,7 @@ type Client struct {
 	shown      *pending.Device    // what the user sees
 	dismissed  map[string]bool    // by conflictName
 	notices    map[string]*notice // likewise
+	lookUpNode int                // the place among the URLs of the last to answer a look-up
 
 	edits       map[stamp]*Edit // all that the device keeps, of every user
 	queue       []*Edit         // those that have no verdict, in the order made
