@@ -205,3 +205,23 @@ func doEitherWay(ctx context.Context, s *shardtest.Shard, names []string, work f
 		return work([]*lead.Tx{tx})
 	})
 }
+
+func TestASpaceIsAwaitedAfterLongWorkUntilItRests(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	s.Do(crew, func(*lead.Tx) {})
+	isAwaited := func() bool { return s.Leader.IsAwaited(shardtest.ID, crew) }
+	var atFirst, inFlight bool
+	s.Intercept = func(proposal []byte) ([]byte, error) {
+		inFlight = isAwaited()
+		return s.Propose(proposal)
+	}
+	must.Do(t, s.Leader.DoAcross(t.Context(), shardtest.ID, []string{crew}, func(txs []*lead.Tx) error {
+		for began := time.Now(); time.Since(began) < 30*time.Millisecond; {
+			atFirst = atFirst || isAwaited()
+		}
+		return addMuch(txs)
+	}))
+	if atFirst || !inFlight || isAwaited() {
+		t.Errorf("it is %v during the work, %v during its commit, and %v at rest", atFirst, inFlight, isAwaited())
+	}
+}

@@ -54,7 +54,7 @@ func (l *Leader) queueOf(id spaceID) *queue {
 		l.queued[q.shard]++
 	} else if q.place != nil {
 		l.idle.remove(q)
-		q.worked = 0
+		q.worked, q.wasAwaited = 0, false
 	}
 	return q
 }

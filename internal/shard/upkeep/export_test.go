@@ -14,6 +14,18 @@ func (u *Upkeep) Rested(isRested bool) {
 	}
 }
 
+// PutsOff takes the space that is due, and reports whether it gives way to a rush. Either way the space is then due again.
+func (u *Upkeep) PutsOff(isAwaited bool) bool {
+	s, _ := u.take(0)
+	isPutOff := u.putsOff(s, isAwaited)
+	if !isPutOff {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		s.busy = false
+	}
+	return isPutOff
+}
+
 // Watched returns how many spaces each review and each measurement looks at.
 func (u *Upkeep) Watched() int {
 	u.mu.Lock()

@@ -2,13 +2,14 @@
 // It computes that from a snapshot, while the space goes on taking edits, and ships the result as transactions. Followers only
 // install those. What is due follows from the spaces' sizes alone, so it reads no clock, and a test can do it step by step.
 //
-// Folds yield to edits in three ways:
+// Folds yield to edits in four ways:
 //
 //   - In a storm, a fold waits for a longer tail. So a short storm pays for its folds afterwards, and a long one
 //     needs a third fewer, or far fewer for small spaces.
 //   - While live edits are arriving, a worker pauses after each fold. The pause is longer if the node is short of
 //     CPU, and shorter if the tail was long. So as edits come faster, tails grow, each edit costs less to fold, and
 //     folds get more of the CPU, up to half.
+//   - While a crowd waits for one space, that space's fold waits for a few seconds.
 //   - If folds still fall behind, [Load.FoldLag] has the gateway slow backlogs down.
 //
 // They yield less while the leader is short of memory: see shortage.go.
@@ -46,6 +47,8 @@ const (
 	reviewEvery = 250 * time.Millisecond
 	// A space whose work has been put off, as by an election, waits for delayRetry. One whose work has failed waits for faultRetry.
 	delayRetry, faultRetry = time.Second, time.Minute
+	// maxPutOff is how many times in a row a fold gives way to a rush on its space.
+	maxPutOff = 5
 	// maxRest bounds the pause after a fold, which may have been slow because the disk stalled.
 	maxRest = 2 * time.Second
 )
@@ -94,6 +97,7 @@ type spaceState struct {
 	layout space.Layout
 	busy   bool      // it is in the sweep, or a worker has it
 	rested time.Time // until which it is left alone after a failure
+	putOff int       // how often, since it was last found without a rush
 	// trimmed is the layout that its last trim left, and could do no more for.
 	trimmed   space.Layout
 	gains     gains
@@ -180,6 +184,8 @@ func (u *Upkeep) work(ctx context.Context, leader *lead.Leader) {
 		if s == nil {
 			pause.For(ctx, reviewEvery)
 			continue
+		} else if u.putsOff(s, leader.IsAwaited(s.shard, s.name)) {
+			continue
 		}
 		began := time.Now()
 		if err := u.tend(ctx, leader, s); err != nil && !isDelay(err) && ctx.Err() == nil {
@@ -188,6 +194,22 @@ func (u *Upkeep) work(ctx context.Context, leader *lead.Leader) {
 			pause.For(ctx, restAfter(time.Duration(float64(time.Since(began))*load.Slowdown()), tail))
 		}
 	}
+}
+
+// putsOff reports whether a space that take has returned is to wait for delayRetry, because a crowd is waiting for the space.
+// Nothing is decided there while a piece of a fold commits. It waits neither for a rush that lasts, nor while memory is short.
+func (u *Upkeep) putsOff(s *spaceState, isAwaited bool) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !isAwaited {
+		s.putOff = 0
+	}
+	if !isAwaited || s.putOff == maxPutOff || u.shortage.excess > 0 {
+		return false
+	}
+	u.passing.end(s, time.Now())
+	s.putOff, s.busy, s.rested = s.putOff+1, false, time.Now().Add(delayRetry)
+	return true
 }
 
 // restAfter returns how long a worker rests after folding a tail of so many intervals. Half of the cores have

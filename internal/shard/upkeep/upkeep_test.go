@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -268,5 +269,18 @@ func TestALongTailPassesTheSweepButNotEveryTime(t *testing.T) {
 	}
 	if s.Settle(); store.FoldDebt() != 0 {
 		t.Errorf("%d edits are left", store.FoldDebt())
+	}
+}
+
+func TestAFoldGivesWayToARushButNotForEver(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	s.Settle()
+	grow(s, crew, 2*interval)
+	var got []bool
+	for _, isAwaited := range []bool{false, true, true, true, true, true, true, true, false, true} {
+		got = append(got, s.Leading().Store.PutsOff(isAwaited))
+	}
+	if want := []bool{false, true, true, true, true, true, false, false, false, true}; !slices.Equal(got, want) {
+		t.Errorf("it is put off as in %v", got)
 	}
 }
