@@ -27,7 +27,8 @@ type Batch struct {
 
 // Resolve is [Space.Forecast] for a batch. It returns how many edits it has taken, once those have been resolved.
 func (s *Space) Resolve(b Batch, stamp lens.Stamp, now, rejected uint64) (taken int) {
-	work := s.expectAll(stamp, func(yield func(string, *wire.Edit) bool) {
+	work := &forecasting{resolver: s.layout.resolver, maxBytes: maxBatchBytes}
+	s.expectAll(work, stamp, func(yield func(string, *wire.Edit) bool) {
 		for body, edit := range editsIn([]string{b.Row}) {
 			if taken == b.Count || b.endsAt(edit) || !yield(body, edit) {
 				return
@@ -36,12 +37,12 @@ func (s *Space) Resolve(b Batch, stamp lens.Stamp, now, rejected uint64) (taken 
 			b.Core.Yield()
 		}
 	}, now, rejected)
-	work.maxBytes = maxBatchBytes
 	slices.SortFunc(s.forecasts, func(a, b *forecast) int { return cmp.Compare(a.name.field, b.name.field) })
 	for _, f := range s.forecasts {
 		for goesOn := true; goesOn; goesOn = f.step(&s.tail) {
 			b.Core.Yield()
 		}
+		f.isClosed.Store(true)
 	}
 	return taken
 }

@@ -22,33 +22,35 @@ const (
 	maxForecasters = 6
 	// maxForecastBytes bounds the memory of one run's results and heads. Later writes are resolved in their turn.
 	maxForecastBytes = 32 << 20
+	// The other goroutines are given stepsPerLot steps at a time, as those are found. At most maxLots wait for them.
+	stepsPerLot, maxLots = 16, 1024
 )
 
-// A forecast is the writes that a run is expected to make to one field.
+// A forecast is the writes that a run is expected to make to one field. It takes a step for each, and then one that closes it.
 type forecast struct {
-	name   fieldOf
-	head   *head
-	lag    lag
-	writes []expectedWrite
+	name fieldOf
+	head *head
+	lag  lag
+	// Its writes are a list of count, from first to last.
+	first, last *expectedWrite
+	count       int
 	// isCut says that the run has a write to the field that cannot be resolved ahead, and so none after it can.
 	isCut bool
-	// mayEncode says that the head will be kept, and has been small.
+	// mayEncode says that the head will be kept, and has been small. It is set before the step that closes the forecast.
 	mayEncode bool
-	// through is the head's position if it has had just the results that have been taken.
+	// through is the head's position if it has had just the results that have been given, and given is the last of those.
 	through uint64
+	given   *expectedWrite
 
 	work    *forecasting
 	isEnded atomic.Bool
-	// owed counts the steps that goroutines have asked for. The one that raises it from 0 takes them all, and alone uses the next three.
-	owed     atomic.Int32
-	taken    int
-	heads    []resolve.Head
-	isClosed bool
+	// owed counts the steps that goroutines have asked for. The one that raises it from 0 takes them all, and alone uses the next two.
+	owed  atomic.Int32
+	taken *expectedWrite // the last that has been resolved
+	heads []resolve.Head
 
-	// resolved gets the first few writes. The fields after it are set before it is closed. It is nil in a batch, where all that will be
-	// resolved has been, and given counts the writes that have been asked for.
-	resolved    chan *expectedWrite
-	given       int
+	// isClosed says that no more will be resolved. The fields after it are set before it.
+	isClosed    atomic.Bool
 	hasCaughtUp bool
 	encoded     string // the head after the last write, if it is to be kept as bytes
 	took        time.Duration
@@ -59,9 +61,19 @@ type expectedWrite struct {
 	body  string
 	index int
 	stamp lens.Stamp
+	next  *expectedWrite // it is set before the step for that write is asked for
 
-	effect lens.Effect
-	after  resolve.Head
+	effect     lens.Effect
+	after      resolve.Head
+	isResolved atomic.Bool
+}
+
+// after returns the link to the write that follows one, or to the first if that is nil.
+func (f *forecast) after(write *expectedWrite) **expectedWrite {
+	if write == nil {
+		return &f.first
+	}
+	return &write.next
 }
 
 // Forecast starts to resolve the contested writes of some edits, which are expected to follow the one that has a stamp. Each of rows has some of their bodies, joined.
@@ -69,21 +81,21 @@ type expectedWrite struct {
 //
 // The caller must call [Space.EndForecast] before it tries any other op under one of their numbers, and before the work ends.
 func (s *Space) Forecast(stamp lens.Stamp, rows []string, now, rejected uint64) {
-	work := s.expectAll(stamp, editsIn(rows), now, rejected)
-	for _, f := range s.forecasts {
-		f.resolved = make(chan *expectedWrite, len(f.writes))
-		f.mayEncode = f.head.steps+len(f.writes) >= keptHeadSteps && f.head.bytes < expansion*encodedHeadBytes
-	}
+	work := &forecasting{resolver: s.layout.resolver, maxBytes: maxForecastBytes, lots: make(chan []*forecast, maxLots), wake: make(chan struct{}, 1)}
 	work.tail = tail{links: s.tail.links, chunks: slices.Clone(s.tail.chunks), sources: s.tail.sources}
 	work.ownTail = work.tail
-	for range min(maxForecasters, max(runtime.GOMAXPROCS(0)/2, 1), len(s.forecasts)) { // they never yield, so half of the cores stay free
-		go work.run()
+	defer close(work.lots)
+	s.expectAll(work, stamp, editsIn(rows), now, rejected)
+	for _, f := range s.forecasts {
+		f.mayEncode = f.head.steps+f.count >= keptHeadSteps && f.head.bytes < expansion*encodedHeadBytes
+		work.ask(f)
 	}
+	work.handOver()
 }
 
-// expectAll makes the forecasts of some edits, but resolves nothing yet.
-func (s *Space) expectAll(stamp lens.Stamp, edits iter.Seq2[string, *wire.Edit], now, rejected uint64) *forecasting {
-	simple, work := map[fieldOf]bool{}, &forecasting{resolver: s.layout.resolver, maxBytes: maxForecastBytes}
+// expectAll makes the forecasts of some edits.
+func (s *Space) expectAll(work *forecasting, stamp lens.Stamp, edits iter.Seq2[string, *wire.Edit], now, rejected uint64) {
+	simple := map[fieldOf]bool{}
 	for body, edit := range edits {
 		if s.source.Err() != nil {
 			break
@@ -95,7 +107,6 @@ func (s *Space) expectAll(stamp lens.Stamp, edits iter.Seq2[string, *wire.Edit],
 			v.expect(work, body, simple)
 		}
 	}
-	return work
 }
 
 // editsIn ranges over some bodies, each with its edit. That has no ops if it cannot be read, and is valid until the next.
@@ -148,7 +159,7 @@ func (v *view) expect(work *forecasting, body string, simple map[fieldOf]bool) {
 			f := &forecast{name: name, work: work}
 			h, f.lag = v.laggingHead(name)
 			f.head, f.through, f.lag.places = h, h.through, slices.Clone(f.lag.places)
-			h.forecast, v.forecasts, work.steps = f, append(v.forecasts, f), append(work.steps, f)
+			h.forecast, v.forecasts = f, append(v.forecasts, f)
 		}
 		if last != nil {
 			last.isCut, h.forecast.isCut = true, true
@@ -156,10 +167,9 @@ func (v *view) expect(work *forecasting, body string, simple map[fieldOf]bool) {
 		last, index = h.forecast, i
 	}
 	if last != nil && !last.isCut {
-		last.writes = append(last.writes, expectedWrite{body: body, index: index, stamp: *v.stamp})
-		if len(last.writes) > 1 {
-			work.steps = append(work.steps, last)
-		}
+		write := &expectedWrite{body: body, index: index, stamp: *v.stamp}
+		*last.after(last.last), last.last, last.count = write, write, last.count+1
+		work.ask(last)
 	}
 }
 
@@ -168,32 +178,78 @@ type forecasting struct {
 	resolver *resolve.Resolver
 	// Each goroutine has a copy of the tail, for its scratch memory. ownTail is that of the space's own.
 	tail, ownTail tail
-	// steps has a forecast once for each of its writes, and at least once, in the order of the edits. So the space's own goroutine
-	// can follow close behind, and need not wait for a busy field's last write before it has another field's first.
-	steps        []*forecast
-	begun, bytes atomic.Int64
-	maxBytes     int64
+	// lots has the steps in the order of the edits. So the space's own goroutine can follow close behind, and need not wait for a busy
+	// field's last write before it has another field's first. It is nil in a batch. lot is the next, and helpers counts the goroutines.
+	lots    chan []*forecast
+	lot     []*forecast
+	helpers int
+	// wake is sent to after a step of the forecast that the space's own goroutine awaits.
+	awaited atomic.Pointer[forecast]
+	wake    chan struct{}
+
+	bytes    atomic.Int64
+	maxBytes int64
+}
+
+// ask has some other goroutine take a forecast's next step. They begin while the later edits are still being looked at.
+func (w *forecasting) ask(f *forecast) {
+	if w.lots == nil {
+		return
+	} else if w.lot == nil {
+		w.lot = make([]*forecast, 0, stepsPerLot)
+	}
+	if w.lot = append(w.lot, f); len(w.lot) == stepsPerLot {
+		w.handOver()
+	}
+}
+
+func (w *forecasting) handOver() {
+	if len(w.lot) == 0 {
+		return
+	} else if w.helpers < min(maxForecasters, max(runtime.GOMAXPROCS(0)/2, 1)) { // they never yield, so half of the cores stay free
+		w.helpers++
+		go w.run()
+	}
+	w.lots <- w.lot
+	w.lot = nil
 }
 
 func (w *forecasting) run() {
 	t := w.tail
-	for i := w.begun.Add(1) - 1; i < int64(len(w.steps)); i = w.begun.Add(1) - 1 {
-		w.steps[i].advance(&t)
+	for lot := range w.lots {
+		for _, f := range lot {
+			f.advance(&t)
+		}
 	}
 }
 
 // advance has the forecast take a step. If another goroutine is taking one, it leaves this one to that.
 func (f *forecast) advance(t *tail) {
 	for isOwed := f.owed.Add(1) == 1; isOwed; isOwed = f.owed.Add(-1) > 0 {
-		if f.isClosed {
+		if f.isClosed.Load() {
 			continue
 		}
 		watch := pause.StartStopwatch()
 		goesOn := f.step(t)
-		if f.took += watch.Work(0); !goesOn {
-			f.isClosed = true
-			close(f.resolved)
+		f.took += watch.Work(0)
+		if f.isClosed.Store(!goesOn); f.work.awaited.Load() == f {
+			select {
+			case f.work.wake <- struct{}{}:
+			default:
+			}
 		}
+	}
+}
+
+// await returns once a write has been resolved, or the forecast is closed. The write may be nil.
+func (f *forecast) await(write *expectedWrite) {
+	isDone := func() bool { return write != nil && write.isResolved.Load() || f.isClosed.Load() }
+	if isDone() {
+		return
+	}
+	defer f.work.awaited.Store(nil)
+	for f.work.awaited.Store(f); !isDone(); {
+		<-f.work.wake
 	}
 }
 
@@ -205,10 +261,13 @@ func (f *forecast) step(t *tail) (goesOn bool) {
 		f.head.catchUp(w.resolver, t, &f.lag)
 		f.hasCaughtUp, f.lag, f.heads = true, lag{}, []resolve.Head{f.head.Head}
 	}
-	if f.taken == len(f.writes) || f.isEnded.Load() || w.bytes.Load() >= w.maxBytes {
+	write, ok := *f.after(f.taken), false
+	if write == nil && f.mayEncode && f.taken != nil && f.taken.after.Size() < encodedHeadBytes {
+		f.encoded = f.taken.after.Encode()
+	}
+	if write == nil || f.isEnded.Load() || w.bytes.Load() >= w.maxBytes {
 		return false
 	}
-	write, ok := &f.writes[f.taken], false
 	_ = t.edit.Decode(write.body) // it has been decoded before
 	op := t.edit.Ops[0]
 	op.Writes, op.Needs, op.Parents, op.Ties = op.Writes[write.index:write.index+1], lens.OpKey{}, nil, nil
@@ -217,15 +276,9 @@ func (f *forecast) step(t *tail) (goesOn bool) {
 	}
 	write.after = f.heads[0]
 	w.bytes.Add(int64(write.after.AddedBytes(&write.effect)))
-	if f.resolved != nil {
-		f.resolved <- write
-	}
-	if f.taken++; f.taken < len(f.writes) {
-		return true
-	} else if f.mayEncode && write.after.Size() < encodedHeadBytes {
-		f.encoded = write.after.Encode()
-	}
-	return false
+	write.isResolved.Store(true)
+	f.taken = write
+	return true
 }
 
 // takeForecast returns the effect of the op's write to a field, and stages its head, if that has been resolved ahead.
@@ -244,13 +297,14 @@ func (v *view) takeForecast(name fieldOf) (_ lens.Effect, ok bool) {
 
 // next returns the next write that has been resolved, or nil if there will be no more.
 func (f *forecast) next() *expectedWrite {
-	if f.resolved != nil {
-		return <-f.resolved
-	} else if f.given == f.taken {
+	write := *f.after(f.given)
+	if write == nil {
+		return nil
+	} else if f.await(write); !write.isResolved.Load() {
 		return nil
 	}
-	f.given++
-	return &f.writes[f.given-1]
+	f.given = write
+	return write
 }
 
 // endForecast waits until no other goroutine uses the head.
@@ -259,15 +313,14 @@ func (h *head) endForecast() {
 	if f == nil {
 		return
 	}
-	if f.resolved != nil {
+	if !f.isClosed.Load() {
 		f.isEnded.Store(true)
 		f.advance(&f.work.ownTail) // its other steps may be far down the line
-		for range f.resolved {
-		}
+		f.await(nil)
 	}
 	if h.forecast = nil; !f.hasCaughtUp {
 		h.through, h.steps = 0, 0 // so that it is derived again, or dropped
-	} else if f.encoded != "" && h.through == f.writes[len(f.writes)-1].stamp.Position {
+	} else if f.encoded != "" && h.through == f.last.stamp.Position {
 		h.Head, h.encoded = resolve.Head{}, f.encoded
 	}
 }
