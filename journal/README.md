@@ -394,3 +394,5 @@ Each entry describes the system as it was when the entry was written, figures in
 - [What waking up costs a node](wake-ups.md)
 - [What waits when a zone is lost](a-lost-zone.md)
 - [Making the fleet honest, and then cheap](a-cheap-fleet.md)
+- [The customer's fleet and its three failures](the-customers-fleet.md)
+- [The national fleet's tail](the-national-tail.md)

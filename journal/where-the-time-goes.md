@@ -205,7 +205,4 @@ In the second, one zone was killed from 50 to 70 s, and another cut off from 98 
 
 Restarting every node in turn, and the brief's three failures, have still not been run at this size.
 
-## The customer's own fleet: the question
-
-Does Fernhollow's fleet get through the brief's three failures, alone and together? That is 180,000 devices and 90 million records on 30 nodes, at 40,000 edits a second. One machine has played a fiftieth of it, on three nodes that each hold every shard.
-The same cluster is also the smallest that we have for a second question: what waits when a zone is cut off, where the other two have the cores for the whole load?
+Later runs are in [the customer's fleet](the-customers-fleet.md) and [the national fleet's tail](the-national-tail.md).

@@ -14,4 +14,4 @@ If a new catalog has divided a field, the space begins afresh, as before.
 
 **The tests.** `TestMarksOutlastANewVersion` fails without the fix. The laws of shortcuts and of deputies already publish, roll back and amend in the midst of their histories, and compare every result with the full resolver's.
 
-**What it gained** is in [the runs](../where-the-time-goes.md#the-customers-own-fleet).
+**What it gained.** In the next run on those machines, the same publication left the p99 of acks at 0.17 s, and took the servers from 36 cores to 42. That run had half as many edits in its tails, so it is no fair pair.
