@@ -39,6 +39,7 @@ var phases = []phase{
 	{"roll", false, 40 * time.Second, (*site).restartInTurn},
 	{"starve", true, 10 * time.Second, (*site).starveNode},
 	{"crowd", true, 10 * time.Second, (*site).crowdNode},
+	{"spells", true, 5 * time.Second, (*site).crowdInSpells},
 	{"add", false, 40 * time.Second, (*site).addNodes},
 	{"remove", false, 40 * time.Second, (*site).removeNode},
 }
@@ -106,17 +107,32 @@ func (s *site) starveNode(time.Duration) {
 	s.say("it is well again")
 }
 
-// crowdNode leaves a node two fifths of its core. That is too much for it to count as starved, and too little for its shards.
-func (s *site) crowdNode(time.Duration) {
-	s.say("node-2 shares its core with two busy loops")
-	ctx, cancel := context.WithTimeout(s.ctx, *down)
+func (s *site) crowdNode(time.Duration) { s.crowd(2, *down) }
+
+// crowdInSpells crowds every other node for half of the time, one after another. That takes about 15% of all the cores.
+func (s *site) crowdInSpells(time.Duration) {
+	began := s.now()
+	var spells sync.WaitGroup
+	for i := 0; i < *nodes; i += 2 {
+		spells.Go(func() {
+			s.until(began + *down/2*time.Duration(i)/time.Duration(*nodes-1))
+			s.crowd(i, *down/2)
+		})
+	}
+	spells.Wait()
+}
+
+// crowd leaves a node two fifths of its core. That is too much for it to count as starved, and too little for its shards.
+func (s *site) crowd(node int, length time.Duration) {
+	s.say("%s shares its core with two busy loops", s.Nodes[node].Name)
+	ctx, cancel := context.WithTimeout(s.ctx, length)
 	defer cancel()
 	var loops sync.WaitGroup
 	for _, niceness := range []int{0, 3} {
-		loops.Go(func() { _ = busyLoop(ctx, coreOf(2), niceness).Run() }) // it is killed
+		loops.Go(func() { _ = busyLoop(ctx, coreOf(node), niceness).Run() }) // it is killed
 	}
 	loops.Wait()
-	s.say("it has its core again")
+	s.say("%s has its core again", s.Nodes[node].Name)
 }
 
 // addNodes starts one in each zone. They share the cores of the first three.

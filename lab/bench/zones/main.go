@@ -21,7 +21,7 @@ var (
 	binary         = flag.String("binary", "bin/shapeshift", "the server to measure")
 	generator      = flag.String("generator", "", "another `binary` for the devices")
 	serveWith      = flag.String("flags", "", "further `flags` for each node")
-	chosen         = flag.String("faults", "none,kill,freeze,roll", "the phases, from those and `cut`, starve, crowd, add and remove")
+	chosen         = flag.String("faults", "none,kill,freeze,roll", "the phases, from those and `cut`, starve, crowd, spells, add and remove")
 	down           = flag.Duration("down", 15*time.Second, "how long a zone is away, or a node starved or crowded")
 	apart          = flag.Duration("apart", 0, "the round trip between zones; the nodes are then, as for a cut, this program, and not -binary")
 	thief          = flag.Int("thief", 0, "the `niceness` of a busy loop on each node's core; 5 takes about a quarter, as a slower host would")
