@@ -10,6 +10,8 @@ import (
 const (
 	// pushWork is what a push costs besides its edits, in edits of a backlog: its own packets, its transaction and its part of a commit.
 	pushWork = 7
+	// A push is late by as much as it takes over promptAnswer, up to mostLateness. That shows a queue which is too short to be there at each look.
+	promptAnswer, mostLateness = 150 * time.Millisecond, time.Second
 	// usageSamples is over how many seconds a node's usage is averaged.
 	usageSamples = 3
 	// A node that uses strainedBusy of its CPU is strained. It then turns away the devices of a shard that the map has given to another within givenAwayFor.
@@ -20,6 +22,8 @@ const (
 // A workCount counts the work that this node's devices have brought for one shard, and how much of that has been answered.
 type workCount struct {
 	asked, done atomic.Uint64
+	// late is the sum of the answered work times the milliseconds by which it was late.
+	late atomic.Uint64
 	// ownAt is when the map last had this node lead the shard.
 	ownAt atomic.Pointer[time.Time]
 }
@@ -28,6 +32,7 @@ type workCount struct {
 type Work struct {
 	count *workCount
 	units uint64
+	began time.Time
 }
 
 // BeginWork notes that a push has arrived for a shard, so that leaders can be spread by their load. The caller must end it once.
@@ -36,15 +41,19 @@ func (n *Node) BeginWork(shard uint32, edits int) Work {
 	if !ok {
 		return Work{}
 	}
-	w := Work{&n.groups[group].work, uint64(pushWork + edits)}
+	w := Work{&n.groups[group].work, uint64(pushWork + edits), time.Now()}
 	w.count.asked.Add(w.units)
 	return w
 }
 
 // End notes that the push has been answered, or given up.
 func (w Work) End() {
-	if w.count != nil {
-		w.count.done.Add(w.units)
+	if w.count == nil {
+		return
+	}
+	w.count.done.Add(w.units)
+	if late := time.Since(w.began) - promptAnswer; late > 0 {
+		w.count.late.Add(w.units * uint64(min(late, mostLateness).Milliseconds()))
 	}
 }
 
@@ -86,8 +95,8 @@ type workSample struct {
 }
 
 type shardSample struct {
-	asked, done uint64
-	leads       bool
+	asked, done, late uint64
+	leads             bool
 }
 
 func (n *Node) sampleWork(cores CoreTimes) workSample {
@@ -95,7 +104,7 @@ func (n *Node) sampleWork(cores CoreTimes) workSample {
 	for group, v := range n.views {
 		if count := &n.groups[group].work; group != placement.Directory {
 			done := count.done.Load() // first, so that it is no more than what is asked
-			s.shards[int(group)] = shardSample{count.asked.Load(), done, v.leads()}
+			s.shards[int(group)] = shardSample{count.asked.Load(), done, count.late.Load(), v.leads()}
 			if n.layout.Load().Groups[group].Leader == n.config.Advertise {
 				count.ownAt.Store(new(s.at))
 			}
@@ -120,9 +129,10 @@ func usageOver(samples []workSample) *placement.Usage {
 				led++
 			}
 		}
+		lasting := min(to.asked-to.done, before.shards[group].asked-before.shards[group].done)
 		usage.Shards = append(usage.Shards, placement.ShardUsage{
 			Group: group, Asked: int(float64(to.asked-from.asked) / seconds), Done: int(float64(to.done-from.done) / seconds),
-			Queued: int(min(to.asked-to.done, before.shards[group].asked-before.shards[group].done)), Led: float64(led) / float64(len(samples)-1),
+			Queued: max(int(lasting), int(float64(to.late-from.late)/1000/seconds)), Led: float64(led) / float64(len(samples)-1),
 		})
 	}
 	return usage

@@ -3,6 +3,7 @@ package cluster
 import (
 	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
@@ -29,7 +30,7 @@ func TestBusyIsAShareOfTheCPUThatTheNodeCouldGet(t *testing.T) {
 
 func TestUsageHasRatesAndOnlyAQueueThatLasts(t *testing.T) {
 	var samples []workSample
-	for second, shard := range []shardSample{{100, 100, false}, {200, 200, false}, {400, 350, true}, {700, 400, true}} {
+	for second, shard := range []shardSample{{100, 100, 0, false}, {200, 200, 0, false}, {400, 350, 0, true}, {700, 400, 0, true}} {
 		samples = append(samples, workSample{at: time.Unix(int64(second), 0), shards: map[int]shardSample{1: shard}})
 	}
 	samples[3].shards[2] = shardSample{asked: 5000}
@@ -37,4 +38,22 @@ func TestUsageHasRatesAndOnlyAQueueThatLasts(t *testing.T) {
 	if got := usageOver(samples).Shards; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
+}
+
+func TestUsageHasAQueueThatIsEmptyAtEachLook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var count workCount
+		samples := []workSample{{at: time.Now(), shards: map[int]shardSample{1: {}}}}
+		for _, took := range []time.Duration{promptAnswer, promptAnswer + 600*time.Millisecond} {
+			w := Work{&count, 1000, time.Now()}
+			time.Sleep(took)
+			w.End()
+			time.Sleep(time.Second - took)
+			done := count.done.Load()
+			samples = append(samples, workSample{at: time.Now(), shards: map[int]shardSample{1: {asked: done, done: done, late: count.late.Load()}}})
+		}
+		if got := usageOver(samples).Shards[0].Queued; got != 300 {
+			t.Errorf("%d is queued", got)
+		}
+	})
 }

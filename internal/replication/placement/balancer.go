@@ -18,15 +18,15 @@ const (
 	price = 0.1
 	// Devices count as waiting for at least leastWait times the square of the load, so that a busy node is relieved before a storm fills it.
 	leastWait = 0.1
-	// No wait counts for more than mostWait. A node whose own devices wait for that long takes a shard only from one whose devices
-	// wait farLonger times as long. So an even overload moves nothing.
-	mostWait, farLonger = 1, 4
+	mostWait  = 1 // and as waiting for no more than this
 	// A handover spares nothing unless the taker would have a share of margin less load than the giver has. While none would, the sum fades.
 	margin, fading = 0.08, 0.9
 	// A replica that is not the deputy must first warm up, so its load counts for coldFactor times as much.
 	coldFactor = 1.2
 	// Load beyond fullLoad counts twice, since the handover's own work would then join a queue.
 	fullLoad = 0.9
+	// A node that uses takerBusy of its CPU has none to spare.
+	takerBusy = 0.85
 	// A shard is not worth moving for under leastRelief of the node's load.
 	leastRelief = 0.02
 
@@ -89,7 +89,7 @@ func (b *Balancer) Plan(m *Map, usages map[string]Usage, view View) (handovers [
 			handovers = append(handovers, b.relieve(c)...)
 		}
 		if isSettling {
-			c.usualCost = average{}
+			c.usual = average{}
 		}
 	}
 	return handovers, isBusy
@@ -116,6 +116,18 @@ func (b *Balancer) relieve(from *carrier) (handovers []Handover) {
 	}
 }
 
+// mostFrom returns the most load that a node may have once it has taken a shard from one with so much. Between nodes that are all short of
+// CPU, handovers mostly add work, and have turned an overload into a collapse.
+func (c *carrier) mostFrom(load float64) float64 {
+	switch {
+	case c.wait >= mostWait:
+		return 0
+	case c.busy >= takerBusy:
+		return load / 2
+	}
+	return load * (1 - margin)
+}
+
 // bestHandover returns the one that leaves the busier of the two nodes least busy, if any leaves the taker a margin below the giver.
 func (b *Balancer) bestHandover(from *carrier) (best Handover, found bool) {
 	if !from.isBusy() {
@@ -131,7 +143,7 @@ func (b *Balancer) bestHandover(from *carrier) (best Handover, found bool) {
 		for _, to := range shard.heirs {
 			after := to.loadWith(shard, from)
 			after += max(after-fullLoad, 0)
-			if to == from || to.wait >= max(mostWait, from.wait/farLonger) || after > load*(1-margin) {
+			if to == from || after > to.mostFrom(load) {
 				continue // before the deputy is worked out, which is costly
 			} else if to.address != b.deputies.Of(group) {
 				after *= coldFactor

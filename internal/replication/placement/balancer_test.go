@@ -89,6 +89,23 @@ func TestTheLongerDevicesWaitTheSoonerAShardMoves(t *testing.T) {
 	}
 }
 
+// With a return or two a second, each shard's queue is often empty, although its node is full.
+func TestANodeThatLosesItsCPUShedsThoughOnlyOneShardHasAQueue(t *testing.T) {
+	s := newScene(t)
+	s.setBusy(0.4, 0)
+	s.play(100)
+	s.setBusy(1, 0)
+	calm := byCount(s.Next()).led[name(0)][0]
+	s.change(0, func(u *ShardUsage) {
+		if u.Group == calm {
+			u.Queued = 0
+		}
+	})
+	if handovers, _ := s.play(6); handovers == nil {
+		t.Error("it keeps its shards")
+	}
+}
+
 func TestAShardStaysThroughABurstAndMovesIfThatLasts(t *testing.T) {
 	s := newScene(t)
 	s.setBusy(0.7, 0, 1, 2)
@@ -127,6 +144,10 @@ func TestAShardStaysUnlessItsNodeIsBusierAndAnotherIsFit(t *testing.T) {
 			for node := range 3 {
 				s.change(node, func(u *ShardUsage) { u.Queued = 2 * u.Done })
 			}
+		},
+		"the others would be nearly as overloaded": func(s *scene) {
+			s.setBusy(0.9, 1, 2)
+			s.change(0, func(u *ShardUsage) { u.Queued *= 20 })
 		},
 		"one is closed and one silent": func(s *scene) {
 			s.nodes[name(1)] = NodeView{Zone: "1", Process: 1, Health: Live, Closed: true}

@@ -64,12 +64,16 @@ type second struct {
 	leader      int
 	asked       map[int]float64 // by gateway
 	total, done float64
+	// counted is the share of that work which the nodes count.
+	counted float64
 	// left was in its line at the end, and inHand was on its way through besides.
 	left, inHand float64
 }
 
 const (
 	simGateway, simReplica, simFixed = 0.4, 0.14, 0.04
+	// Nodes count only simLiveCounted of a live edit's work, so their costs seem to fall in a storm, as those of real nodes do.
+	simLiveCounted = 0.4
 	// Work that is forwarded costs so much more at each end.
 	simForwarding = 0.15
 	// Each second, simSteered of a shard's devices follow it. Their moves cost the leader as much as simHandshakes seconds of their live edits.
@@ -189,6 +193,7 @@ func (f *fleet) arrive(group int, chores []float64) {
 	returns := f.poisson(f.returns * s.depots)
 	live, backlogs := f.liveWork*s.depots*f.vary(0.1), simReturnWork*float64(returns)
 	now := second{leader: s.leader, asked: map[int]float64{}, total: live + backlogs, inHand: live/30 + backlogs/12}
+	now.counted = (simLiveCounted*live + backlogs) / max(now.total, 1)
 	s.stuck += s.hot * backlogs
 	now.inHand += s.stuck
 	s.line = append(s.line, arrival{f.now, now.total, returns})
@@ -262,14 +267,14 @@ func (f *fleet) usages() map[string]Usage {
 		for _, member := range f.Groups[group].Members {
 			node, told, led := index(member.Address), ShardUsage{Group: group}, 0
 			for _, was := range s.seconds {
-				told.Asked += int((1 + s.hot*f.returns/simReturns/2) * was.asked[node] / float64(simWindow))
-				told.Done += int(was.done * was.asked[node] / max(was.total, 1) / float64(simWindow))
+				told.Asked += int((1 + s.hot*f.returns/simReturns/2) * was.counted * was.asked[node] / float64(simWindow))
+				told.Done += int(was.counted * was.done * was.asked[node] / max(was.total, 1) / float64(simWindow))
 				if was.leader == node {
 					led++
 				}
 			}
 			before, last := s.seconds[simWindow-2], s.seconds[simWindow-1]
-			told.Queued = int(min(before.left+before.inHand, last.left+last.inHand) * last.asked[node] / max(last.total, 1))
+			told.Queued = int(last.counted * min(before.left+before.inHand, last.left+last.inHand) * last.asked[node] / max(last.total, 1))
 			told.Led = float64(led) / float64(simWindow)
 			usages[node].Shards = append(usages[node].Shards, told)
 		}

@@ -36,7 +36,7 @@ type ShardUsage struct {
 	Group int
 	// Asked and Done are the work a second that the node's own devices have brought, and have had answered.
 	Asked, Done int `json:",omitempty"`
-	// Queued is the work for which they have been waiting throughout the last second.
+	// Queued is the work for which they have been waiting throughout the last second or, if that is more, the mean of what was overdue.
 	Queued int `json:",omitempty"`
 	// Led is the share of the time for which the node has led the shard.
 	Led float64 `json:",omitempty"`
@@ -47,7 +47,8 @@ type sample struct {
 	usages              map[string]Usage
 	asked, done, queued []float64 // by group
 	// costs are by address. One that has had almost no work is taken to be like the median node.
-	costs map[string]float64
+	costs      map[string]float64
+	medianCost float64
 }
 
 func newSample(groups int, usages map[string]Usage) *sample {
@@ -82,10 +83,10 @@ func (s *sample) findCosts() {
 			s.costs[address] = usage.Busy / work[address]
 		}
 	}
-	usual := median(slices.Collect(maps.Values(s.costs)))
+	s.medianCost = median(slices.Collect(maps.Values(s.costs)))
 	for address := range s.usages {
 		if s.costs[address] == 0 {
-			s.costs[address] = usual
+			s.costs[address] = s.medianCost
 		}
 	}
 }
@@ -93,20 +94,23 @@ func (s *sample) findCosts() {
 // wait returns for how many seconds a group's pushes wait.
 func (s *sample) wait(group int) float64 { return s.queued[group] / max(s.done[group], 1) }
 
-// waitAt returns for how long pushes wait for the CPU of a node that leads some groups. That delays them all, where a busy space
-// or a stall delays one. So it is the wait that most of their work has at least, and none of it if the node has CPU to spare.
-func (s *sample) waitAt(leader string, groups []int) float64 {
-	slices.SortFunc(groups, func(x, y int) int { return cmp.Compare(s.wait(x), s.wait(y)) })
-	exempt, shortage := 0.0, ramp(s.usages[leader].Busy, ampleBusy, shortBusy)
+// waitsAt returns for how long pushes wait at a node that leads some groups, or zeros if it has CPU to spare. A lack of CPU delays
+// all of them, where a busy space or a stall delays one. So the common wait is the one that most of their work has at least.
+func (s *sample) waitsAt(leader string, groups []int) (mean, common float64) {
+	var queued, done float64
 	for _, group := range groups {
-		exempt += (1 - mostWork) * s.done[group]
+		queued, done = queued+s.queued[group], done+s.done[group]
 	}
+	slices.SortFunc(groups, func(x, y int) int { return cmp.Compare(s.wait(x), s.wait(y)) })
+	exempt := (1 - mostWork) * done
 	for _, group := range groups {
 		if exempt -= s.done[group]; exempt < 0 {
-			return shortage * s.wait(group)
+			common = s.wait(group)
+			break
 		}
 	}
-	return 0
+	shortage := ramp(s.usages[leader].Busy, ampleBusy, shortBusy)
+	return shortage * queued / max(done, 1), shortage * common
 }
 
 // demand returns a group's work a second, with its queue, as far as it is the leader's wait that holds that back.

@@ -29,20 +29,23 @@ type burden struct {
 
 // A carrier is a node that has reported its use.
 type carrier struct {
-	address      string
-	cost, stolen float64
+	address string
+	// Its cost is that of the moment, and the others follow from its memory.
+	cost, recentCost, usualCost float64
+	busy, stolen                float64
 	// Its work is what it will be asked for once the map is obeyed.
 	work, recentWork float64
 	// leaving is the part of recentWork that is for devices of others' shards, which will follow those in time.
-	leaving float64
-	wait    float64 // of its shards' pushes, in seconds
-	movable []int   // groups
+	leaving        float64
+	wait, meanWait float64 // see [sample.waitsAt]
+	movable        []int   // groups
 	memory
 }
 
 // memory is what is kept of a carrier from one sample to the next.
 type memory struct {
-	recentCost, usualCost average
+	// Its cost is remembered as a multiple of the median node's, since work is far cheaper everywhere in a storm.
+	recent, usual average
 	// regret is the waiting that a handover would have spared so far.
 	regret float64
 }
@@ -67,7 +70,8 @@ func (sc *scales) weigh(m *Map, s *sample, view View) (carriers []*carrier) {
 	sc.nodes = map[string]*carrier{}
 	for _, node := range m.Nodes {
 		if usage, hasReported := s.usages[node.Address]; hasReported {
-			c := &carrier{address: node.Address, cost: s.costs[node.Address], stolen: usage.Stolen, wait: s.waitAt(node.Address, led[node.Address])}
+			c := &carrier{address: node.Address, cost: s.costs[node.Address], busy: usage.Busy, stolen: usage.Stolen}
+			c.meanWait, c.wait = s.waitsAt(node.Address, led[node.Address])
 			if was := earlier[c.address]; was != nil {
 				c.memory = was.memory
 			}
@@ -117,23 +121,26 @@ func (sc *scales) weighNode(m *Map, s *sample, view View, c *carrier) {
 			c.movable = append(c.movable, u.Group)
 		}
 	}
-	c.recentCost.add(c.cost, recentSamples)
-	c.usualCost.add(c.cost, usualSamples)
 	if c.work < busyTraffic { // what it uses with next to no work says nothing of the cost of that
-		c.memory = memory{recentCost: average{value: c.cost}, usualCost: average{value: c.cost}}
+		c.memory = memory{}
 	}
+	if c.cost > 0 {
+		c.recent.add(c.cost/s.medianCost, recentSamples)
+		c.usual.add(c.cost/s.medianCost, usualSamples)
+	}
+	c.recentCost, c.usualCost = c.recent.value*s.medianCost, c.usual.value*s.medianCost
 }
 
 func (c *carrier) isBusy() bool { return c.work >= busyTraffic && c.load() >= busyLoad }
 
 // blend gives more weight to the present figure, the longer that the node's devices wait.
 func (c *carrier) blend(usual, present float64) float64 {
-	return usual + ramp(c.wait, calmWait, fullWait)*(present-usual)
+	return usual + ramp(c.meanWait, calmWait, fullWait)*(present-usual)
 }
 
 // load returns the share of its CPU that the node is asked for. It errs low, and loadWith errs high, so noise moves nothing.
 func (c *carrier) load() float64 {
-	return c.blend(min(c.usualCost.value, c.recentCost.value)*(c.recentWork-c.leaving), c.cost*c.work)
+	return c.blend(min(c.usualCost, c.recentCost)*(c.recentWork-c.leaving), c.cost*c.work)
 }
 
 // loadWith returns what the node's load would be with another's shard.
@@ -142,8 +149,8 @@ func (c *carrier) load() float64 {
 // be told apart, so the more of its cost is taken to go along.
 func (c *carrier) loadWith(shard *burden, from *carrier) float64 {
 	recentWork, part := c.recentWork+shard.recentWork.value, shard.partOf(from)
-	recent := c.recentCost.value * recentWork
-	load := from.blend(max(c.usualCost.value*recentWork, recent), max(c.cost*(c.work+shard.work), recent))
+	recent := c.recentCost * recentWork
+	load := from.blend(max(c.usualCost*recentWork, recent), max(c.cost*(c.work+shard.work), recent))
 	return load + part*part*max(from.cost*(1-from.stolen)-c.cost*(1-c.stolen), 0)*shard.work
 }
 
