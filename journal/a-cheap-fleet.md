@@ -43,6 +43,20 @@ On a busy machine, all but the two about garbage and its room took a quarter of 
 A line adds up the time for which bytes that had arrived were not taken, or the server's were not noticed. With the delay in starting the device, that is `generator_late_ms`.
 It is too high where a wait overlapped the server's own work, and it leaves out the device's computing. So no target is judged by it.
 
+## Can a redirected device be stranded?
+
+In two runs at full size a few devices never synced, and most had last been redirected. But the report gave only why a device's *last* connection had ended, and kept that while the next one was open.
+So they may have been connected to their leader and waiting. The report now says which. Those runs' records are gone, so we cannot tell.
+
+We found no way to be stranded in either client's code: a move that fails leads back to the app's URLs, and a device that has failed one is served where it is.
+We also froze a generator for most of 50 s, in spells of up to 7 s, while six nodes were restarted in turn or a zone was frozen. Of 600 returning devices with no memory of a node, 176 were redirected before they had synced. All synced, with no violation.
+That tried the Go client's session, and not the SDK.
+
+## A return's round trips
+
+On real machines, with 60 ms to each device, a typical return took two round trips for its socket and two for 600 edits, or four for 2,000. What it had missed came one to five round trips after its verdicts.
+Both ends start with a window of 12 KiB, which is about what TCP allows. So the slack against the limit of 0.35 s is in the server's window, and in the 130 KB that it has to carry.
+
 ## What stands in the way
 
 We aimed for half of the CPU, and have 63%. A fifth of the rest is compressing backlogs, a fifth is system calls, and a seventh is handshakes, all of which the real client's code does.
