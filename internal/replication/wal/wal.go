@@ -50,7 +50,6 @@ type Log struct {
 	// These belong to the writer.
 	active, endFile vfs.File
 	opened, rollAt  uint64 // where the last file's first frame ends, and where that file is to end
-	frames, blanked uint64 // how many frames that file has, and where any zeros after them end
 	chain           uint32 // the checksum of the last frame
 	buffer          []byte
 
@@ -200,7 +199,6 @@ func (l *Log) roll() (err error) {
 	if l.active, err = l.files.Create(path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	l.frames, l.blanked = 0, 0
 	reader, err := l.files.Open(path)
 	if err != nil {
 		return err
@@ -232,9 +230,6 @@ func (l *Log) writeFrame(records []replica.Record, values []Value) error {
 	frame := l.appendFrame(l.buffer[:0], records, values)
 	if l.buffer = frame; cap(frame) > keptBufferBytes {
 		l.buffer = nil
-	}
-	if err := l.blankAhead(l.end + uint64(len(frame))); err != nil {
-		return err
 	}
 	if _, err := l.active.WriteAt(frame, int64(l.end-l.segments[len(l.segments)-1].start)); err != nil {
 		return err
