@@ -29,7 +29,7 @@ The machine was too busy for their p99s to mean anything.
 ## Syncs
 
 A goroutine keeps its core during a system call, until Go's monitor has seen it there twice, and the monitor looks only every 10 ms while nothing needs it. So the core stood idle through each sync of the log.
-A sync now [gives up its core at once](../internal/node/syncs_linux.go), through two functions that the runtime keeps for gVisor. The other way was one more of Go's cores than the machine has. The kernel would then take turns between them, in slices of milliseconds, past every turnstile (reasoned). This change was not timed by itself.
+A sync now [gives up its core at once](../internal/offcore/disk_linux.go), through two functions that the runtime keeps for gVisor. The other way was one more of Go's cores than the machine has. The kernel would then take turns between them, in slices of milliseconds, past every turnstile (reasoned). This change was not timed by itself.
 
 ## Finish before beginning
 

@@ -15,7 +15,7 @@ const module = "github.com/shapeshift-sync/shapeshift/"
 // is not listed belongs with the folder that it is in, and the two may import each other.
 var layers = [][]string{
 	{"release01"},
-	{"model/value", "js/console", "internal/contain", "internal/descriptors", "internal/must", "internal/pause", "internal/prefetch"},
+	{"model/value", "js/console", "internal/contain", "internal/descriptors", "internal/must", "internal/offcore", "internal/pause", "internal/prefetch"},
 	{"model/expr", "internal/budget", "internal/edge/socket", "internal/edge/filestore"},
 	{"model/schema"},
 	{"model/threeway", "model/items"},

@@ -23,12 +23,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shapeshift-sync/shapeshift/internal/offcore"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 )
 
 const (
 	// blockBytes is the unit in which the file is given out.
 	blockBytes = 16 << 10
+	// A write is of whole pages. To write a part of one, the kernel would first read the rest from the disk, if the block was used before.
+	pageBytes = 4 << 10
 	// diskShare is the part of the available disk, its own included, to which the file may grow.
 	diskShare = 3
 )
@@ -151,7 +154,7 @@ func (f *File) refuseWrites() {
 
 func createNameless(dir string) (vfs.File, error) {
 	name := filepath.Join(dir, "scratch-"+rand.Text())
-	file, err := vfs.Default.OpenReadWrite(name, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
+	file, err := offcore.Disk().OpenReadWrite(name, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
