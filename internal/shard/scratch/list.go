@@ -57,6 +57,7 @@ func (f *File) Write(key *Key, count int, appendString func(b []byte, index int)
 		b = key.cipher.Seal(b[:start], l.nonce(nonce, i), b[start:], nil)
 		l.ends[i] = uint32(len(b))
 	}
+	b = append(b, make([]byte, -len(b)&(pageBytes-1))...)
 	if *buffer = b; int64(len(b)) > math.MaxUint32 {
 		return nil, ErrFull
 	}

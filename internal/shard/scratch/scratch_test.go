@@ -137,3 +137,28 @@ func TestTheFileLeavesTheNodesReserveAlone(t *testing.T) {
 		t.Errorf("it keeps %d bytes although the node is about to refuse writes", f.Bytes())
 	}
 }
+
+// A pagedFile fails its test unless each write is of whole pages.
+type pagedFile struct {
+	vfs.File
+	t *testing.T
+}
+
+func (f pagedFile) WriteAt(p []byte, offset int64) (int, error) {
+	if offset%pageBytes != 0 || len(p)%pageBytes != 0 {
+		f.t.Errorf("to write %d bytes at %d, the kernel may have to read the disk", len(p), offset)
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func TestAWriteNeverNeedsWhatItsBlocksHeld(t *testing.T) {
+	f, _ := onDisk(t, 10)
+	must.Get(write(f, "first")).Free()
+	f.volume.File = pagedFile{f.volume.File, t}
+	for _, size := range []int{1, pageBytes, blockBytes + 1} {
+		text := strings.Repeat("a", size)
+		if got := must.Get(must.Get(write(f, text)).Read(0)); string(got) != text {
+			t.Errorf("%d bytes came back as %d", size, len(got))
+		}
+	}
+}
