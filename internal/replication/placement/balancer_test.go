@@ -106,6 +106,20 @@ func TestANodeThatLosesItsCPUShedsThoughOnlyOneShardHasAQueue(t *testing.T) {
 	}
 }
 
+// Work is dearer as soon as there is less of it, while the averages still have the storm's.
+func TestNoNodeSeemsBusyOnceAStormHasEnded(t *testing.T) {
+	s := newScene(t)
+	s.setBusy(0.6, 0, 1, 2)
+	s.play(30)
+	s.setBusy(0.2, 0, 1, 2)
+	for node := range 3 {
+		s.change(node, func(u *ShardUsage) { u.Asked, u.Done, u.Queued = u.Asked/10, u.Done/10, 0 })
+	}
+	if handovers, isBusy := s.balancer.Plan(s.Map, s.usages, s.view); isBusy {
+		t.Errorf("one does, and the handovers are %+v", handovers)
+	}
+}
+
 func TestAShardStaysThroughABurstAndMovesIfThatLasts(t *testing.T) {
 	s := newScene(t)
 	s.setBusy(0.7, 0, 1, 2)

@@ -140,7 +140,8 @@ func (c *carrier) blend(usual, present float64) float64 {
 
 // load returns the share of its CPU that the node is asked for. It errs low, and loadWith errs high, so noise moves nothing.
 func (c *carrier) load() float64 {
-	return c.blend(min(c.usualCost, c.recentCost)*(c.recentWork-c.leaving), c.cost*c.work)
+	usual, present := min(c.usualCost, c.recentCost)*(c.recentWork-c.leaving), c.cost*c.work
+	return c.blend(min(usual, present), present)
 }
 
 // loadWith returns what the node's load would be with another's shard.
