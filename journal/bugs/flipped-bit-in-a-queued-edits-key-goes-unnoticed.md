@@ -15,3 +15,5 @@ But SQLite tests a comparison of two columns again for each row, and so silently
 **Test.** [names.test.ts](../../js/client/test/storage/names.test.ts) makes five kinds of flip in the index's root, its leaves and the table, for both kinds of launch. `FLIP_EVERY=1` tries every edit.
 
 **Cost.** One statement for each load, which grows with the number of small rows. On a busy machine, the storage's share of a launch went from 1.1 to 2.9 ms with 2,000 pending edits, and from 1.1 to 18 ms with 20,000 (medians of 15 alternating runs). Most of that is SQLite joining each bucket to its key. An edit costs no more. Mending needs room for a copy of them. A flip that comes while the app is open is found at its next load. Damage to the number of entries in a page's header is not covered.
+
+**Review.** An independent test, by a model, made three kinds of flip under a real node, while the app was open and on a full disk. An open app sent all 300 edits. [A full one could not open](full-device-with-a-damaged-name-cannot-open.md). Encrypted stores were not tried.

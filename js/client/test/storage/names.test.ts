@@ -65,3 +65,21 @@ describe.each([
     }
   });
 });
+
+test.each([
+  ["index", [INDEX_LEAF]],
+  ["index and the table", [INDEX_LEAF, TABLE_LEAF]],
+])("a full disk gives every edit although it cannot mend a name in the %s", async (_, kinds) => {
+  const [file, bytes] = [join(scratchDir(), "tablet.db"), Buffer.from(sound)];
+  const [byte, bit] = FLIPS["a later key"];
+  const nameAt = (at: number) => sound.toString("latin1", at, at + 21);
+  const name = nameAt(namesOn(INDEX_LEAF)[EDITS >> 1]);
+  for (const at of namesOn(...kinds)) if (nameAt(at) === name) bytes[at + byte] ^= bit;
+  writeFileSync(file, bytes);
+  const driver = (db: Database.Database) => (db.pragma("max_page_count = 1"), likeExpo(db));
+  const storage = expoSqlite(async () => driver(new Database(file)));
+  const { db, inspections } = await launch(1, { storage, onError() {} });
+  expect(inspections.list().map((each) => each.title)).toEqual(titles);
+  expect(db.pending.map(({ ops }) => ops[0].id)).toEqual(titles.map((_, i) => numbered(i)));
+  await db.close();
+});
