@@ -25,7 +25,7 @@ func Decode[T any](records ...Record) ([]T, error) {
 }
 
 // Encode returns the fields of such a struct, for [Space.Save] or [Space.Create]. A nil field that has a default or a formula gets
-// that in a new record or item. In any other it is cleared if it can be null, and otherwise left alone.
+// that in a new record or item. In any other it is cleared if it can be null. Otherwise a nil pointer leaves it alone, and any other nil is an error.
 func Encode(record any) (fields map[string]any, err error) {
 	err = convert(record, &fields)
 	markBlanks(reflect.ValueOf(record), fields)
@@ -40,7 +40,7 @@ func convert(from, to any) error {
 	return json.Unmarshal(text, to)
 }
 
-// A blank is the nil of a struct's field that can be null, and that starts from a formula. Only an op can tell which of those it means.
+// A blank is the nil of a struct's field that has a formula or a default, and in which nil may also be meant as a value. Only an op can tell.
 type blank struct{}
 
 func (blank) MarshalJSON() ([]byte, error) { return []byte("null"), nil }
@@ -58,7 +58,7 @@ func markBlanks(v reflect.Value, encoded any) {
 			given, isGiven := object[name]
 			if field.Anonymous && name == "" {
 				markBlanks(inner, object)
-			} else if isGiven && given == nil && field.Tag.Get("shapeshift") == "formula" {
+			} else if isGiven && given == nil && field.Tag.Get("shapeshift") != "" {
 				object[name] = blank{}
 			} else {
 				markBlanks(inner, given)
@@ -69,11 +69,14 @@ func markBlanks(v reflect.Value, encoded any) {
 
 // withoutBlanks returns ops in which each blank has become null, or is left out. It changes none of the app's values.
 func withoutBlanks(named ...lens.NamedOp) []lens.NamedOp {
-	if !slices.ContainsFunc(named, func(n lens.NamedOp) bool { return hasBlank(n.Set, 0) }) {
+	if !slices.ContainsFunc(named, func(n lens.NamedOp) bool { return hasBlank(n.Set, 0) || hasBlank(n.Base, 0) }) {
 		return named
 	}
 	named = slices.Clone(named)
 	for i, n := range named {
+		if hasBlank(n.Base, 0) { // it shows all its own fields
+			named[i].Base = settleBlanks(n.Base, n.Base)
+		}
 		if !hasBlank(n.Set, 0) {
 			continue
 		}

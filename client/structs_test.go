@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // These are as `shapeshift gen` writes them.
@@ -23,6 +25,51 @@ type (
 		What  *string `json:"what"`
 	}
 )
+
+func TestANilArrayOfAStructGetsItsDefaultIfItIsNewAndIsOtherwiseRefused(t *testing.T) {
+	t.Parallel()
+	type job struct {
+		Hazards []string `json:"hazards" shapeshift:"default"`
+	}
+	w := worldOf(t, `{create: jobs, fields: {hazards: {type: array, of: string, default: [gas]}}}`)
+	_, hers := w.open(w.config(1, client.NewMemory()))
+	must.Get(hers.Create(jobs, "j", must.Get(client.Encode(job{}))))
+	w.holds(hers, jobs, "j", fields{"hazards": []any{"gas"}})
+	shown, _ := hers.Record(jobs, "j")
+	if _, _, err := hers.Save(jobs, shown, must.Get(client.Encode(job{}))); err == nil {
+		t.Error("a save of nil gives no error")
+	}
+}
+
+func TestAnEncodedStructCanBeABase(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, `{create: jobs, fields: {title: string, permit: {type: bool, default: true}, steps: {type: list, fields: {what: string}}}}`,
+		`{add: jobs.label, type: string, from: title}`)
+	_, hers := w.open(w.config(2, client.NewMemory()))
+	must.Get(hers.Create(jobs, "j", nil))
+	shown, _ := hers.Record(jobs, "j")
+	job := must.Get(client.Decode[typedJob](shown))[0]
+	base := must.Get(client.Encode(job))
+	job.Label = new("Mine")
+	must.Get(hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: must.Get(client.Encode(job)), Base: base}))
+	w.holds(hers, jobs, "j", fields{"label": "Mine"})
+}
+
+func TestASaveWithAValueThatIsNotJSONIsRefused(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, `{create: jobs, fields: {title: string, hours: number}}`)
+	_, hers := w.open(w.config(1, client.NewMemory()))
+	must.Get(hers.Create(jobs, "j", nil))
+	shown, _ := hers.Record(jobs, "j")
+	_, _, err := hers.Save(jobs, shown, fields{"title": "Pump"})
+	must.Do(t, err)
+	if _, _, err := hers.Save(jobs, shown, fields{"title": "Pump", "hours": math.NaN()}); err == nil {
+		t.Error("a second save of NaN gives no error")
+	}
+	if _, err := hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"hours": 1}, Base: fields{"hours": math.NaN()}}); err == nil {
+		t.Error("a base of NaN gives no error")
+	}
+}
 
 func TestANilFieldOfAStructGetsItsDefaultOrFormulaOnlyInWhatIsNew(t *testing.T) {
 	t.Parallel()

@@ -13,4 +13,6 @@ One that can be null and has a formula is harder, since its nil must clear it in
 
 **Test.** [structs_test.go](../../client/structs_test.go), [defaults_test.go](../../model/schema/codegen/defaults_test.go) and [the example's](../../examples/go/create_test.go).
 
-**Cost.** An app gets the fix when it runs `gen` again, and the compiler then shows each use of a field that has become a pointer. Each edit looks through its values for marks, with no allocation.
+**Cost.** An app gets the fix when it runs `gen` again, and the compiler then shows most uses of a field that has become a pointer. It does not show a comparison of two such fields, or one that is printed. Each edit looks through its values for marks, with no allocation.
+
+**Review.** An independent test, by a model, saw the new tests fail without the fix. It found that [a nil array was passed over](go-save-passes-over-a-nil-array.md), and that [a mark in a base caused a panic](go-save-panics-on-a-value-that-is-not-json.md). It judged the pointers a fair break: they come only with `gen`, and they end a silent wrong value.

@@ -78,6 +78,7 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 		f.shown = last
 	}
 	f.from, f.fields = digestOfForm(&n, n.Base), s.device.t.SavedBy(version, &n, f.shown)
+	f.fields = slices.DeleteFunc(f.fields, func(field lens.Saved) bool { return field.Base == "" || field.Value == "" }) // not JSON, and refused later
 	present, _ := s.device.t.Get(version, n.Collection, n.ID, f.shown)
 	if present == nil {
 		return f, f.checkUnseen()
@@ -86,7 +87,7 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 	}
 	for _, field := range f.fields {
 		before, ok := f.earlier[field.Path]
-		if !ok || field.Base == "" || field.Value == "" {
+		if !ok {
 			continue
 		}
 		was, is, how := field.Base.Decode(), field.Value.Decode(), leeway{before.isOwn && !field.Merges, before.isOwn || before.isAsLeft, before.mine == ""}
@@ -145,7 +146,7 @@ func (f *form) mayTakeColleaguesItem(field *lens.Saved) bool {
 
 // wouldCountTwice reports whether the change to a field would, if an earlier save had left some value there.
 func (f *form) wouldCountTwice(field *lens.Saved, left any) bool {
-	if field.Value == field.Base || field.Base == "" || field.Value == "" || field.Rule == schema.MergeSet {
+	if field.Value == field.Base || field.Rule == schema.MergeSet {
 		return false
 	}
 	was, is := field.Base.Decode(), field.Value.Decode()

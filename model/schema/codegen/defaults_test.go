@@ -11,7 +11,7 @@ func TestTypesCanTellAValueFromOneThatIsNotGiven(t *testing.T) {
 	dir := t.TempDir()
 	for name, source := range map[string]string{
 		"1.yaml": `{version: 1, steps: [{create: jobs, fields: {kind: string, rank: {type: int, default: 3}, hours: {type: int, default: 0},
-			steps: {type: list, fields: {what: string}}}}]}`,
+			hazards: {type: array, of: string, default: []}, stock: {type: map, of: int, default: {}}, steps: {type: list, fields: {what: string}}}}]}`,
 		"2.yaml": `{version: 2, steps: [{add: jobs.paid, type: bool, default: false, from: 'kind == "repair"'}, {add: jobs.steps.label, type: string, from: what}]}`,
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(source), 0o600); err != nil {
@@ -22,6 +22,7 @@ func TestTypesCanTellAValueFromOneThatIsNotGiven(t *testing.T) {
 		"jobs/schema.go": {
 			"Rank *int64 `json:\"rank,omitzero\"`", "Hours int64 `json:\"hours\"`", "Kind *string `json:\"kind\"`",
 			"Paid *bool `json:\"paid,omitzero\"`", "Label *string `json:\"label\" shapeshift:\"formula\"`",
+			"Hazards []string `json:\"hazards\" shapeshift:\"default\"`", "Stock map[string]int64 `json:\"stock\" shapeshift:\"default\"`",
 		},
 		"Schema.kt":    {"val paid: Boolean? = null", "val rank: Long = 3"},
 		"Schema.swift": {"var paid: Bool? = nil", "var rank: Int64 = 3"},

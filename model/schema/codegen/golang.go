@@ -118,7 +118,8 @@ func (w *goWriter) structure(wanted, meaning string, members []member) string {
 		if m.path != "" {
 			typ = w.structure(name+field, "the "+first+" of "+meaning, byName[first])
 		} else {
-			typ, tag = w.member(name+field, "an item of "+first, m), goTag(first, m)
+			typ = w.member(name+field, "an item of "+first, m)
+			tag = goTag(first, typ, m)
 		}
 		text += fmt.Sprintf("%s %s `%s`\n", field, typ, tag)
 	}
@@ -126,10 +127,12 @@ func (w *goWriter) structure(wanted, meaning string, members []member) string {
 	return name
 }
 
-func goTag(name string, m member) string {
+func goTag(name, typ string, m member) string {
 	switch {
 	case m.kind == idKind:
 		return fmt.Sprintf("json:%q", name+",omitempty")
+	case m.mayBeOmitted() && !strings.HasPrefix(typ, "*"): // a nil slice or map may be meant as an empty one, so a save must not pass over it
+		return fmt.Sprintf(`json:%q shapeshift:"default"`, name)
 	case m.mayBeOmitted():
 		return fmt.Sprintf("json:%q", name+",omitzero")
 	case m.isStarted: // see client.Encode
