@@ -28,4 +28,6 @@ func TestATypedCreateOfALiveRecordDropsNoDefaultUntold(t *testing.T) {
 	create("4", `"set":{"site":{"rank":1}},"unchanged":{"title":null,"site":{"rank":1}}`, "{")
 	create("5", withDefault, "invalid")
 	create("6", `"set":{"title":"Untyped"}`, "{")
+	create("7", withDefault+`},{"op":"update","collection":"jobs","id":"j","set":{"title":"Another field"}`, "invalid")
+	create("8", withDefault+`},{"op":"update","collection":"jobs","id":"j","set":{"site.rank":3}`, "{")
 }

@@ -61,10 +61,10 @@ func (c *call) checkDefaults(o *op) error {
 	live, _ := c.space().Get(o.Collection, o.ID)
 	for _, field := range table.Fields {
 		fallback, present := lens.ValueAt(o.Unchanged, field.Path), lens.ValueAt(live, field.Path)
-		if fallback == nil || present == nil || lens.ValueAt(o.Set, field.Path) != nil {
-			continue
+		isSet := func(by op) bool { // by the create, or by another op of its edit
+			return by.Collection == o.Collection && by.ID == o.ID && by.Shown == nil && lens.ValueAt(by.Set, field.Path) != nil
 		}
-		if !reflect.DeepEqual(fallback, present) {
+		if fallback != nil && present != nil && !reflect.DeepEqual(fallback, present) && !slices.ContainsFunc(c.Ops, isSet) {
 			reason := fmt.Sprintf("%s %q exists, and create cannot tell whether to reset its %s to the default: use set or update", o.Collection, o.ID, field.Path)
 			return &lens.Error{Code: lens.Invalid, Reason: reason}
 		}
