@@ -11,5 +11,7 @@ The note has the list's mark and the erased id, and no value. It is a row that r
 
 **Test.** Three tests of erased items in [import_unseen_test.go](../../internal/ops/cli/import_unseen_test.go).
 
-**Cost.** A row that adds such items to an existing record reads a page of its history, and asks once for each list and space. If an item had an id in the file, its erasure now also makes later items with none bad, until `--twins new`.
+**Cost.** A row that adds such items to an existing record asks once for each list and space. If an item had an id in the file, its erasure now also makes later items with none bad, until `--twins new`.
 An erasure that release 0.4 made has left no note, and a former space that the token may not read is passed over.
+
+**Review.** An independent test, by a model, saw the note outlast a backup with a restore, and a split. It found [a history read for each row](upsert-reads-a-history-for-each-row-that-adds-an-item.md), and [a gap in unions](upsert-into-a-union-takes-every-list-for-the-last-sources.md). After one entry of a plain list is erased, a row that adds any value there is bad as a whole until `--twins new`, since a plain value can have no id.

@@ -245,6 +245,7 @@ paths:
                         sure: { type: boolean, description: No row has had a value for those fields. }
                         covered: { type: array, items: { type: string }, description: "The fields that look as they do in the record, but differ from it in another version." }
                         borrowed: { type: boolean, description: All the values are from the imports of other subjects. }
+                  formerSpaces: { type: object, additionalProperties: { type: array, items: { type: string } }, description: "With `own`, the other spaces that each record has been in, by its id." }
                   gone: { type: integer, description: "With no ids, how many records with ids of 32 hexadecimal digits have moved away or been erased." }
         default: *problem
 

@@ -1,9 +1,16 @@
 package cli_test
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -92,6 +99,52 @@ func TestACellThatEqualsTheDefaultIsAChangeInAUnionOnlyIfItIsNew(t *testing.T) {
 		d.upsert("id,priority\nnew,3\nknown,3\nimported,3\nborn,3\n", 1, "--version=2")
 		for id, priority := range map[string]int{"new": 3, "known": 1, "imported": 1, "born": 1} {
 			d.shows("jobs", id, "priority", priority)
+		}
+	})
+}
+
+// Each history is a scan of its space.
+func TestAnUpsertThatAddsItemsReadsNoHistory(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.collection = "kits"
+		rows := func(steps string) (all string) {
+			for _, id := range []string{"a", "b", "c"} {
+				all += `{"id":"` + id + `","title":"A","steps":[` + steps + "]}\n"
+			}
+			return all
+		}
+		d.upsert(rows(""), 0)
+		var histories atomic.Int32
+		proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(d.client.URLs[0])))
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/history") {
+				histories.Add(1)
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		defer front.Close()
+		d.client = admin.New(front.URL, "")
+		d.succeed("a.ndjson", rows(`{"label":"Drain"}`), "3 updated", "--upsert")
+		if count := histories.Load(); count > 0 {
+			t.Errorf("%d histories were read", count)
+		}
+	})
+}
+
+func TestAnErasedEntryIsNotMadeAgainInAUnionAfterAMove(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		const fields = "{phones: {type: list, of: string}}"
+		d.publish(2, "{create: repairs, fields: "+fields+"}, {create: surveys, fields: "+fields+"}")
+		d.publish(3, "{union: [repairs, surveys], into: jobs, by: kind}")
+		const file = `{"id":"j","kind":"repairs","phones":["1"]}` + "\n"
+		d.collection = "jobs"
+		d.succeed("a.ndjson", file, "1 record imported", "--upsert", "--version=3")
+		entry := must.Get(d.client.AllRecords(d.Context(), d.space, "repairs.phones", 2))[0]["id"].(string)
+		d.command("erase", "record", d.space, "repairs.phones", entry, "--version=2")
+		must.Get(admin.Post[any](d.Context(), d.client, "/v1/spaces/"+d.space+"/records/repairs/j/move?version=2", map[string]string{"to": "north:b"}))
+		d.space = "north:b"
+		if said, err := d.run("a.ndjson", file, "--upsert", "--version=3"); err == nil || !strings.Contains(said, "has been erased") {
+			t.Errorf("got %v: %s", err, said)
 		}
 	})
 }

@@ -229,6 +229,9 @@ func (r *run) askBases(ctx context.Context, space string, of *shape, q model.Ask
 		}
 		bases[recordID{of.name, id}] = found
 	}
+	for id, spaces := range answer.FormerSpaces {
+		r.formerSpaces.Store(recordIn{space, recordID{of.name, id}}, spaces)
+	}
 	for i := 0; unsaid != nil && i < len(answer.Unsaid); i++ {
 		unsaid[recordID{answer.Unsaid[i].Collection, answer.Unsaid[i].ID}] = answer.Unsaid[i]
 	}

@@ -68,21 +68,24 @@ func (p *plan) checkErasedValue(path string, row, stored *node) {
 		values := map[member]any{}
 		isAdding = len(except(f.members(row.values[path], values), f.members(stored.values[path], values))) > 0
 	}
-	if isAdding {
-		p.checkErased(p.shape.named(f.list.Name), stored.id)
+	for _, list := range row.inner { // a union has one for each of its sources
+		if isAdding && list.table.List.Path == path {
+			p.checkErased(list, stored.id)
+		}
 	}
+}
+
+// A recordIn is a record in one space.
+type recordIn struct {
+	space string
+	recordID
 }
 
 // spacesOfRecord returns the space of the row's record, and then those that it has been in. An erased item stays behind in a move.
 func (p *plan) spacesOfRecord() []string {
-	if p.spaces == nil {
-		page, err := p.Client.History(p.ctx, p.it.space, p.shape.name, p.it.record.id, p.Version, 0)
-		if !admin.Is(err, model.NoRecord) && !admin.Is(err, model.NoCollection) {
-			p.failure = cmp.Or(p.failure, err)
-		}
-		p.spaces = append([]string{p.it.space}, page.FormerSpaces...)
-	}
-	return p.spaces
+	found, _ := p.formerSpaces.Load(recordIn{p.it.space, p.it.record.key()})
+	former, _ := found.([]string)
+	return append([]string{p.it.space}, former...)
 }
 
 func (p *plan) hasErasedFrom(space string, list *shape, parent string) (bool, error) {

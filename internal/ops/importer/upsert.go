@@ -29,8 +29,6 @@ type plan struct {
 	hasNews bool
 	// dropped are the items that leave the record's lists.
 	dropped []*node
-	// spaces is nil until [plan.spacesOfRecord] is called.
-	spaces []string
 	// refusal makes the row bad, and failure ends the import.
 	refusal, failure error
 }

@@ -17,10 +17,10 @@ import (
 // Imported reads the records IDs of Collection as the writes of imports alone would leave them.
 var Imported = define("imported", func(s *scene) (model.Imported, *model.Problem) {
 	s.noteMove()
-	answer, space := model.Imported{Records: map[string]model.ImportedRecord{}}, &importedSpace{scene: s}
+	answer, space := model.Imported{Records: map[string]model.ImportedRecord{}}, &importedSpace{scene: s, former: map[string][]string{}}
 	if s.table == nil {
 		space.addRows(answer.Records)
-		answer.Unsaid = space.unsaid
+		answer.Unsaid, answer.FormerSpaces = space.unsaid, space.former
 		return answer, nil
 	} else if len(s.IDs) == 0 && s.Importer == nil {
 		answer.Gone = s.countGone()
@@ -29,8 +29,9 @@ var Imported = define("imported", func(s *scene) (model.Imported, *model.Problem
 	}
 	for _, id := range s.IDs {
 		space.add(answer.Records, id)
+		space.noteFormerSpaces(id, lens.Key{Table: s.table.Slot, ID: id})
 	}
-	answer.Unsaid = space.unsaid
+	answer.Unsaid, answer.FormerSpaces = space.unsaid, space.former
 	return answer, nil
 })
 
@@ -57,6 +58,17 @@ func (i *importedSpace) add(records map[string]model.ImportedRecord, id string) 
 		}
 	}
 	records[id] = record
+}
+
+// noteFormerSpaces notes where the record that is shown under an id has been. An erased item stays behind in a move.
+func (i *importedSpace) noteFormerSpaces(id string, key lens.Key) {
+	s := i.scene
+	if record := s.Record(key.Table, key.ID); record != nil && s.Importer != nil {
+		if spaces := s.formerSpaces(key, record); len(spaces) > 0 {
+			s.use(weigh(id) + weigh(strings.Join(spaces, "")))
+			i.former[id] = spaces
+		}
+	}
 }
 
 // leftWith returns the records that left the space together with one, as they were then, or nil if it keeps no copy of that one.
@@ -174,6 +186,7 @@ type importedSpace struct {
 	departed   *lens.State
 	departures map[uint64]*lens.State
 	unsaid     []model.Unsaid
+	former     map[string][]string
 }
 
 // addRows adds the rows of a composite.
@@ -181,6 +194,7 @@ func (i *importedSpace) addRows(records map[string]model.ImportedRecord) {
 	s := i.scene
 	rows, _ := s.t.RowsAmong(s.Version, s.Collection, s.IDs, i)
 	for _, row := range rows {
+		i.noteFormerSpaces(row.ID, lens.Key{Table: row.Table.Slot, ID: row.Record})
 		if row.Table.Source.Kind == schema.Union {
 			i.bases = map[lens.Key]resolve.Base{}
 			i.Record(row.Table.Slot, row.Record)

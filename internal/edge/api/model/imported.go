@@ -32,6 +32,8 @@ type Imported struct {
 	Records map[string]ImportedRecord `json:"records"`
 	// Unsaid answers a question about the subject's own bases, for those records and their items. It is left out where there is none.
 	Unsaid []Unsaid `json:"unsaid,omitempty"`
+	// FormerSpaces answers that question too. It has, by id, the other spaces that each record has been in.
+	FormerSpaces map[string][]string `json:"formerSpaces,omitempty"`
 	// Gone answers a question with no ids. It counts the records that have moved away or been erased, and whose ids an import may have made.
 	Gone int `json:"gone,omitempty"`
 }
