@@ -1845,3 +1845,10 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A full leader was never relieved](full-leader-is-never-relieved.md)
 - [A new version stalls live edits](a-new-version-stalls-live-edits.md)
 - [The fleet checked the logs while repairs were still adding to them](fleet-checks-before-repairs-end.md)
+- [A full device with a damaged name cannot open its store](full-device-with-a-damaged-name-cannot-open.md)
+- [A Go save panics on a value that is not JSON](go-save-panics-on-a-value-that-is-not-json.md)
+- [A Go save passes over a nil array or map that has a default](go-save-passes-over-a-nil-array.md)
+- [A typed create is refused although its edit sets the doubted field](typed-create-is-refused-although-its-edit-sets-the-field.md)
+- [An upsert into a union drops the changed row of a moved record](upsert-into-a-union-drops-the-row-of-a-moved-record.md)
+- [An upsert into a union takes every list for that of the last source](upsert-into-a-union-takes-every-list-for-the-last-sources.md)
+- [An upsert reads a history for each row that adds an item](upsert-reads-a-history-for-each-row-that-adds-an-item.md)

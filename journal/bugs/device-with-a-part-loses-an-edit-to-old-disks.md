@@ -15,3 +15,5 @@ The two forms look alike, so the cluster's map now says when its protocol last r
 In one rolling upgrade of three real nodes from 0.4, with a device that kept writing and one that stayed away, neither was made to start over.
 
 **Cost.** A returning device with a part has its cursor's time read, as a whole one has. A mark's digest has 32 bits in place of 52, as it always had on one node. A loss is still missed if the change that takes the cursor's place is made before the upgrade, or within an hour after it.
+
+**Review.** An independent test, by a model, played six random histories of devices with parts on three nodes, with about 2,500 edits, and with kills, pauses, splits, erasures and changes of rules. Every copy was right, and no node counted a cursor as lost. The test of the upgrade failed under each of three mutants. Skewed clocks, and the hour after a real upgrade, were not played.

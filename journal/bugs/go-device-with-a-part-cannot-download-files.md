@@ -11,3 +11,5 @@
 **Test.** `TestADeviceWithAPartOpensTheFilesOfItsOwnJobsAlone` in `client`. `TestEveryEndpointAgainstEveryToken` now expects 404 in place of 403 for a part's request for a file, and still checks that no byte of it is given.
 
 **Cost.** None for other tokens.
+
+**Review.** An independent test, by a model, asked three nodes for files in 17 places with a part's token, before and after restarts. The hidden field's file and the colleague's were refused, also with `Range` and `If-None-Match`, and the rest were served. The new test fails both without the route and without its check. A mixed cluster was not played.

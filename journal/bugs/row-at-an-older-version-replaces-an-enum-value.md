@@ -11,3 +11,5 @@
 **Test.** `TestARowAtAnOlderVersionConflictsWithAValueThatItCannotTellFromItsBase` in `internal/ops/cli`. The same 250 random stories of upserts had no failure, and the same bad rows, before and after the change.
 
 **Cost.** For a record that others have written to, each field with several forms is folded twice more. A field that merges, or of which the version shows several parts, is not compared.
+
+**Review.** An independent test, by a model, read the change and found no fault. It played no new story.

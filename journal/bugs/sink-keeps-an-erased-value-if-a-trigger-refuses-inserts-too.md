@@ -12,4 +12,6 @@
 
 **Test.** `TestAnErasedItemGivesWayToNullIfATriggerRefusesTheRowsNewValues` in `internal/ops/sink`. The test of a row that stays had a trigger on inserts alone, which no longer keeps the value. It now has one on updates too, and the same assertions.
 
-**Cost.** The sink cannot tell an erasure from another change to a list. So for ten minutes after any erasure in its space, such a refused row may show null for a list, where it showed the former one.
+**Cost.** The sink cannot tell an erasure from another change to a list. So if its space has had any erasure since ten minutes before `as_of`, such a refused row may show null for a list, or for a field with a default or a formula. That lasts until the trigger takes its change.
+
+**Review.** An independent test, by a model, saw the new test fail without the fix, and read the change, but played no new story. The changed test is as strict as it was, and its former case is now the new test's first. The cost above had said that the null lasts ten minutes.

@@ -14,3 +14,5 @@
 
 **The other two are open.** An item stores its defaults like any other value, so its base would need a list of the fields that no row has filled.
 For a record of release 0.4 no fix is possible. A cell that was empty and one that had the default left the same bytes, so to write the one would overwrite somebody's work with the other, from an unchanged file.
+
+**Review.** An independent test, by a model, played 119 random nights of upserts into a union, with shared ids and with edits between. Release 0.4 dropped three changed cells, and this fix none. Both fail alike on [a union's lists](upsert-into-a-union-takes-every-list-for-the-last-sources.md), and on [its moved records](upsert-into-a-union-drops-the-row-of-a-moved-record.md).
