@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -133,10 +134,24 @@ func TestADeviceThatIsMovedToASilentNodeGoesOnToItsOwn(t *testing.T) {
 	})
 }
 
-func TestADeviceLeavesASilentZoneForTheNodeThatAnswered(t *testing.T) {
+// ample shows that a link's connections are not brief.
+var ample = &wire.Denied{Space: "north:other", Reason: strings.Repeat("x", briefBytes)}
+
+func TestABriefConnectionGetsAFreshSocket(t *testing.T) {
 	inRow(t, 0, func(r *row, network Network) {
 		start(r.t, network)
 		r.greeted()
+		<-r.lines // which only tests the link
+		if r.greeted(); r.nodesDialled() != "011" {
+			t.Errorf("it has dialled %s", r.nodesDialled())
+		}
+	})
+}
+
+func TestADeviceLeavesASilentZoneForTheNodeThatAnswered(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		start(r.t, network)
+		r.greeted(ample)
 		r.silence(3)
 		began := time.Now()
 		if r.greeted(); time.Since(began) > 5*minDoubt || len(r.dialled()) != 4 { // the socket that has tested the link is kept

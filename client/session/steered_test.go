@@ -64,7 +64,7 @@ func TestADeviceThatLosesItsNodeGoesToTheSpare(t *testing.T) {
 			if strings.Contains(loss, "stranger") {
 				pace.Spare = "http://9"
 			}
-			if line := r.greeted(pace, &wire.Pace{}); loss != "silent" {
+			if line := r.greeted(pace, &wire.Pace{}, ample); loss != "silent" {
 				line.socket.CloseNow()
 			}
 			if r.greeted(); r.nodesDialled() != want {

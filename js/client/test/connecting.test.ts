@@ -169,9 +169,8 @@ describe("connecting", () => {
     expect(other.url).not.toBe(line.url);
     if (otherOpens) await other.emit("open");
     if (speaks) await line.say({ kind: "pong", at: 0 });
-    await pass(750);
-    const hellos = other.sent("hello").length;
-    expect([line.closed, other.closed, hellos]).toEqual([isLeft, speaks, +isLeft]);
+    await pass(500);
+    expect([line.closed, other.closed, other.messages]).toEqual([isLeft, otherOpens, []]);
   });
 
   test("pushes shrink only once two in a row are lost", async () => {

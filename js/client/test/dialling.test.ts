@@ -2,6 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { memory } from "../src/storage/memory.js";
+import { BRIEF_BYTES } from "../src/sync/brevity.js";
 import { Route } from "../src/sync/route.js";
 import { LOST, SILENT } from "../src/sync/socket.js";
 import { launch } from "./support/device.js";
@@ -41,6 +42,7 @@ test("a device leaves a silent zone for the node that answered", async () => {
   const server = scripted();
   await launch(1, { ...server.options, url });
   const line = await server.accept();
+  await line.say({ kind: "denied", space: "n:other", reason: "x".repeat(BRIEF_BYTES) });
   await pass(2000);
   const third = server.lines[3];
   await third.emit("open");
