@@ -1852,3 +1852,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An upsert into a union drops the changed row of a moved record](upsert-into-a-union-drops-the-row-of-a-moved-record.md)
 - [An upsert into a union takes every list for that of the last source](upsert-into-a-union-takes-every-list-for-the-last-sources.md)
 - [An upsert reads a history for each row that adds an item](upsert-reads-a-history-for-each-row-that-adds-an-item.md)
+- [A brief connection was given a socket that had nearly had its time](brief-connection-gets-a-used-socket.md)
