@@ -36,8 +36,18 @@ So while a current replica of the parent is frozen and not yet closed, every exi
 ## What it costs
 
 - The question was a linearizable read. At a busy shard it is now one call to the leader, and at an idle one it is a commit.
-- A pass with late edits to another group ends after 20 ms, where others have 250.
+- A pass with late edits to another group ends after 20 ms, where others have 250. It cannot end within a run, so it takes no run of over 4 KB to the writer's own group. Without that, single merges held the other space for up to 734 ms in the case `guest` of `make bench-contain`.
 - A guest's span that is ruled out has lost its work, and its space takes part in no span for five seconds.
+
+These are milliseconds to synced in `make bench-returns`, played in turn on a busy machine. The last two columns are for the commit that has [large moves yield](bugs/large-moves-and-long-tails-slow-the-neighbours.md) and shortens a guest's pass. No change shows above the noise, and in the last run the plain return was slower by as much. The limit of 4 KB came later, and was not measured here.
+
+| Shape | Before this rule | With it | Before moves yield | After |
+|---|---|---|---|---|
+| `spaces-2-two-shards` | 562, 528, 566 | 519, 522, 491 | 536, 527, 532 | 503, 487, 706 |
+| `spaces-50` | 710, 624, 665 | 649, 655, 650 | 684, 644, 644 | 603, 641, 820 |
+| `moved-tenth` | 735, 715, 690 | 755, 746, 707 | 753, 715, 717 | 685, 688, 815 |
+| `moved-twice` | 360, 358, 362 | 342, 368, 359 | 357, 372, 343 | 339, 365, 390 |
+| `mix-moved-apart` | 841, 775, 746 | 757, 728, 754 | 714, 806, 746 | 741, 715, 747 |
 
 ## What remains
 

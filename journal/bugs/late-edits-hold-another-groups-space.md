@@ -8,6 +8,6 @@
 
 **Fix.** [A guest's stage is ruled out](../a-stage-always-ends.md) once it has kept work waiting for 62 ms more than its commits need, and a guest's pass ends after 20 ms. The finder's story then gave a p99 of 33 ms, in one run on a busy machine.
 
-**Tests.** `TestWorkDoesNotWaitTheUsualTimeForTheStageOfAnotherGroup` in `internal/shard/routing`, and the case `guest` of `make bench-contain`.
+**Tests.** `TestWorkDoesNotWaitTheUsualTimeForTheStageOfAnotherGroup` in `internal/shard/routing`, `TestAnotherGroupsSpaceIsNotHeldForALargeRunInTheWritersOwn` in `decide`, and the case `guest` of `make bench-contain`.
 
 **Cost.** A backlog with late edits to a busy space of another group may lose a span's work, and then takes a commit for each change of shard for five seconds.

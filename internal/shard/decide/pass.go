@@ -20,6 +20,8 @@ import (
 const (
 	// maxJoinedBytes is the size of the largest run that is joined to others. A longer one is logged and echoed as it came.
 	maxJoinedBytes = 8 << 10
+	// maxGuestBytes is the size of the largest run to its own group that shares a pass with late edits to another.
+	maxGuestBytes = 4 << 10
 	// maxPassSpaces is how many spaces one pass may hold.
 	maxPassSpaces = wire.MaxFollows
 )
@@ -67,7 +69,7 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 		maxSpaces = 1
 	}
 	var latest []int // the last track of each space
-	hasForbidden, hasGroups := false, false
+	hasForbidden, hasGroups, hasLarge := false, false, false
 	for i := range runs {
 		run := &runs[i]
 		name := run.Seat()
@@ -80,11 +82,14 @@ func (q *Request) planOf(runs []Run, maxSpaces int) *plan {
 		}
 		// Nobody may keep another group's space waiting for work in one of its own (P17).
 		hasForbidden, hasGroups = hasForbidden || run.IsUnwelcome(), hasGroups || wire.Group(run.Seat()) != wire.Group(runs[0].Seat())
+		isAway := wire.Group(run.Seat()) != wire.Group(run.Space)
+		isGuest := p.isGuest || isAway
+		hasLarge = hasLarge || !isAway && run.Bytes() > maxGuestBytes // a pass cannot end within a run, however long that takes
 		bodies, err := run.Edits.Vet()
-		if err != nil || hasForbidden && hasGroups {
+		if err != nil || hasGroups && (hasForbidden || isGuest && hasLarge) {
 			break
 		}
-		p.isGuest = p.isGuest || run.isLate() && wire.Group(run.Seat()) != wire.Group(run.Space)
+		p.isGuest = isGuest
 		if p.bytes += run.Bytes(); at < 0 {
 			at, p.spaces, latest = len(p.spaces), append(p.spaces, name), append(latest, -1)
 		}
