@@ -396,3 +396,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Making the fleet honest, and then cheap](a-cheap-fleet.md)
 - [The customer's fleet and its three failures](the-customers-fleet.md)
 - [The national fleet's tail](the-national-tail.md)
+- [The sweep of overload and the attacks, played again](overload-and-attacks-again.md)
