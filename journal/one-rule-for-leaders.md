@@ -6,7 +6,7 @@ On [60 real nodes](where-the-time-goes.md#the-whole-fleet-again-and-with-faults)
 It had grown [two rules for load](full-nodes.md#two-rules), a mark for steal with four cases of its own, and a pin of a minute to keep those from undoing each other. Its simulation had promised 0.6 s.
 
 So we first made the simulation as harsh as those hosts. They steal 18% on average, seven eighths of it from half of the nodes, in spells of 45 s and up to 70%. The planner hears of that a second late, and a handover costs what we measured.
-The old rules then gave 7 to 26 s with cores idle, much as the real nodes had. Tracing its slowest nodes showed why.
+The old rules then gave 7 to 25 s with cores idle, much as the real nodes had. Tracing its slowest nodes showed why.
 
 - **The pin held a shard on a node whose spell had just begun.** Shards move to whichever node is calm, and those are the ones whose spell is yet to come.
 - **A taker had to stay under 85%,** so a node at 200% kept a shard that would have taken another to 90%.
@@ -35,21 +35,21 @@ The longer that devices wait, the more a node's load is that of the last three s
 
     go test ./internal/replication/placement -run xxx -bench Storm -benchtime 1x
 
-The figures are a return's wait in the queue, as medians of 16 seeds that we did not tune on. The old rules also have the old wait for a cold heir. Unless it says otherwise, a case has 54 nodes and 256 shards, and a storm of two minutes.
+The figures are a return's wait in the queue, as medians of 16 seeds. We chose the constants on 16 others, but mended the rule with these in view. The old rules also have the old deputies, and the old wait for a cold heir. Unless it says otherwise, a case has 54 nodes and 256 shards, and a storm of two minutes.
 
 | | Old: p99; its worst seed | Moves | New: p99; its worst seed | Moves |
 |---|---|---|---|---|
-| 4% of steal, at 1.3 times the storm's rate | 0.5; 0.9 s | 52 | 0.5; 1.4 s | 30 |
-| 18% | 8.6; 37 s | 159 | **1.5; 2.4 s** | 140 |
-| The same, 30 s after the first edit | 7.0; 20 s | 177 | 1.8; 2.2 s | 150 |
-| 30%, at 0.8 times the rate | 26; 40 s | 203 | 1.8; 2.9 s | 158 |
-| 18%, at 1.8 times the rate, which overloads all | 94; 102 s | 47 | 47; 57 s | 287 |
-| 10%, at 0.8 times the rate, with a zone lost for 20 s | 8.1; 12 s | 83 | 3.5; 5.0 s | 172 |
-| 10%, with a hot space in 60 shards | 9.7; 23 s | 83 | 0.6; 1.0 s | 70 |
-| 18%, on 30 nodes with 128 shards | 5.3; 24 s | 70 | 1.6; 5.4 s | 70 |
-| 18%, on 3 nodes with 12 | 0.5; 32 s | 3 | 0.3; 13 s | 2 |
+| 4% of steal, at 1.3 times the storm's rate | 0.5; 0.9 s | 47 | 0.5; 1.0 s | 30 |
+| 18% | 9.6; 38 s | 157 | **1.6; 2.3 s** | 138 |
+| The same, 30 s after the first edit | 6.6; 21 s | 183 | 1.6; 2.4 s | 152 |
+| 30%, at 0.8 times the rate | 25; 40 s | 212 | 1.6; 3.0 s | 145 |
+| 18%, at 1.8 times the rate, which overloads all | 93; 99 s | 47 | 65; 83 s | 110 |
+| 10%, at 0.8 times the rate, with a zone lost for 20 s | 8.0; 13 s | 80 | 3.3; 5.2 s | 115 |
+| 10%, with a hot space in 60 shards | 7.1; 23 s | 87 | 0.6; 1.0 s | 84 |
+| 18%, on 30 nodes with 128 shards | 7.9; 32 s | 67 | 1.5; 3.9 s | 61 |
+| 18%, on 3 nodes with 12 | 0.5; 32 s | 3 | 0.3; 19 s | 2 |
 
-It costs two things. The day's load is spread less evenly, since there are no chains of handovers: on calm hosts the busiest node has 1.27 times the mean, where it had 1.18. And an overload or a lost zone moves more shards.
+It costs two things. The day's load is spread less evenly, since there are no chains of handovers: on calm hosts the busiest node has 1.28 times the mean, where it had 1.18. And an overload or a lost zone moves more shards.
 
 ### What we tried on the way
 
@@ -65,8 +65,32 @@ These are on 18% of steal, each with the rule and the simulation as they then st
 | Handshakes cost nothing | 1.1 s | 186 |
 | With a zone lost: a stand-in keeps its shards; it may pass them on | 5.4; 4.1 s | 106; 135 |
 
-- **Our first form passed hot shards around.** A hot space's queue made each of its leaders look full, and 410 shards moved. But a node that is short of CPU delays all of its shards. So its wait is now the one that three quarters of its work has, and 70 move.
+- **Our first form passed hot shards around.** A hot space's queue made each of its leaders look full, and 410 shards moved. But a node that is short of CPU delays all of its shards. So its wait is now the one that three quarters of its work has, and under 90 move.
 - **A shard may be dearer than its pushes say.** Its node then looks slow, and so does the next. So the more of a node's work one shard is, the more of the node's cost is taken to go with it, less the steal. A shard that moves again soon also rests three times as long each time, from 4 s.
+
+## What real nodes then showed
+
+The rule as first landed is that of "Move leaders by one rule, which counts the price of a handover". The simulation had missed four things.
+
+| What happened | The cause, and the change |
+|---|---|
+| **Three nodes at eight times their capacity collapsed,** from 15,000 verdicts a second to between 500 and 4,000, after nine handovers among them | Their queues differed enough to make each move look good. In the simulation, such moves had cut an overload's p99 from 93 s to 46. Now a node that uses 85% of its CPU takes a shard only from one with twice the load, and none if its own devices wait for a second. The same run then held about 12,000 |
+| Takers seemed to have loads of 150% early in a storm | A live edit is dearer than the eight units that it counts for, so costs halve when a storm begins. A node's cost is now remembered against the median node's |
+| Nine shards moved as a storm ended, from nodes with loads of up to 700% | The same, the other way round. No load is now above that of the moment |
+| A node of one core was full for 15 s and kept its shards | With a return a second, a shard's queue is mostly empty when we look. Nodes now also count by how much their answers were late |
+
+To forbid every move that leaves the taker over 100%, unless the giver has twice that, still let nine shards move in that overload. It also took the simulation's worst seeds from 3 and 5 s to 9 and 17.
+
+On 30 real nodes that lost two zones in turn, the p99 fell from 17 s to 7.2 with the first form of the rule. That is one run of each, and the second also had other changes.
+While a zone was away, no handover that we could time came more than 1.1 s after it was planned.
+
+## What a full node can shed without a handover
+
+Little. We profiled the two fullest of those nodes in the first run. Reading cold records took 12% of their CPU, handshakes 8%, queries 7% and warming 3.5%, and folds did not show. We found no work that was done twice.
+**Backlogs got only 11%,** since they stand back for everything else. So a node that is a little short of CPU puts all of that on its returns.
+
+Their order is also poor in one way. A backlog waits for a core, and then again behind up to 900 rounds of live edits at the leader's turnstile, once for each commit.
+To let it pass those would cost live edits' acks, and save some CPU, since rounds that wait take more edits each. We did not try it, as only a large node has such a line.
 
 ## What is left of slow marks
 
@@ -74,3 +98,9 @@ A sick disk is still marked, since CPU does not show it. On real nodes with no i
 
 Steal marks a node only in a quiet cluster, where the others have room by definition, and only while it is rare. That removed the shares of idle time and the handing back.
 A busy cluster's node with much steal now keeps what it can carry, so its acks are slower than if it led nothing. On 30 real nodes, returns at nodes with 40 to 50% of steal had a median of 438 ms, against 360.
+
+## In the way
+
+- **A spell's first seconds.** Usage is over three seconds and reaches the planner a second later, so about 4% of the simulated returns still wait for half a second. A window of one second gained a seventh, for 78% more moves.
+- **A shard has only two other replicas,** and only one while a zone is away. On the real nodes, a stand-in with nine or ten shards took 13 s to lose more than one. We believe that those replicas were as busy, with handshakes.
+- **The sweep of overload allows no handover, and still sees some:** 7 at four times the capacity, and 14 at eight, in one run on a quiet machine. Verdicts no longer collapse.
