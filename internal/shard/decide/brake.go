@@ -19,12 +19,9 @@ const (
 	// maxFreeTail keeps well within what the marks can address.
 	tailShare                = 4
 	minFreeTail, maxFreeTail = 64 << 20, 3 << 29
-	// maxBrakePause is reached when a tail is half as long again as it may be. So a space whose folds fail still gets on (P13).
+	// maxBrakePause is reached when a tail is half as long again as it may be. It is well within a caller's patience, so a space
+	// whose folds fail still gets on (P13).
 	maxBrakePause = 2 * time.Second
-	// A pause also lasts restPerPush times as long as the push before it, up to maxRest. While histories are being shortened, each push
-	// derives its heads again, which takes seconds. That work would otherwise get too little of the space's time ever to end.
-	restPerPush = 4
-	maxRest     = 30 * time.Second
 )
 
 // brakes slows the backlogs of the spaces whose tails are too long.
@@ -36,7 +33,6 @@ type brakes struct {
 type brake struct {
 	turn  chan struct{} // is full while a push pauses, or is being decided
 	last  time.Time     // when the last one ended; it belongs to whoever has the turn
-	rest  time.Duration // what its length calls for, likewise
 	pause atomic.Int64  // a duration
 }
 
@@ -77,13 +73,12 @@ func (b *brake) await(ctx context.Context) (end func(), _ error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if !pause.For(ctx, time.Until(b.last.Add(max(time.Duration(b.pause.Load()), b.rest)))) {
+	if !pause.For(ctx, time.Until(b.last.Add(time.Duration(b.pause.Load())))) {
 		<-b.turn
 		return nil, ctx.Err()
 	}
-	began := time.Now()
 	return func() {
-		b.last, b.rest = time.Now(), min(restPerPush*time.Since(began), maxRest)
+		b.last = time.Now()
 		<-b.turn
 	}, nil
 }

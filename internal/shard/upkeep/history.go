@@ -23,9 +23,6 @@ const (
 	ledgerBytes = maxFoldBytes * foldShare * space.LedgerDiscount
 	// A large space may have ledgersPerRecords times the size of its records.
 	ledgersPerRecords = 4
-	// While its folds are far behind, it may have maxLedgerTimes its limit. Each piece of an expiry makes the leader derive its heads again,
-	// from the whole tail.
-	maxLedgerTimes = 4
 )
 
 // ExpireHistories has the records that a space has folded forget their ops through a position. The node must lead the shard.
@@ -102,15 +99,13 @@ func (u *Upkeep) shortenHistories(ctx context.Context, leader *lead.Leader, shar
 	for begun := false; ; begun = true {
 		var l space.Layout
 		var last space.HistoryFloor
-		var tail uint64
 		err := leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
-			l, last, tail = r.Space(name).Layout(), r.Space(name).HistoryFloor(), r.Space(name).TailBytes()
+			l, last = r.Space(name).Layout(), r.Space(name).HistoryFloor()
 			return nil
 		})
 		limit := max(uint64(u.config.LedgerBytes), ledgersPerRecords*l.RecordBytes)
 		isDue := begun && l.LedgerBytes > limit-limit/4 || l.LedgerBytes > limit && l.FoldedEnd >= last.End+limit/8
-		mayWait := tail > uint64(u.config.LogBytes) && l.LedgerBytes < maxLedgerTimes*limit
-		if err != nil || !isDue || mayWait || last.Through+1 >= l.Folded {
+		if err != nil || !isDue || last.Through+1 >= l.Folded {
 			return err
 		}
 		if err := u.dropHistories(ctx, leader, shard, name, last.Through+(l.Folded-last.Through)/2, (*resolve.Resolver).Trim); err != nil {
