@@ -156,7 +156,7 @@ const ledgerBytesPerStep, passesPerStep = 400, 32
 func (all *heads) trim() {
 	for _, name := range all.used {
 		h := all.all[name]
-		if h.isUsed = false; h.through == 0 {
+		if h.isUsed = false; h.steps < keptHeadSteps {
 			all.drop(name)
 			continue
 		}
