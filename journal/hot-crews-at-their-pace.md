@@ -63,7 +63,7 @@ That gain is the history's. We did not measure the passing by itself, since swee
 The host kept the machine waiting in the first run. A second copy of the last row's crew, on other cores, had 3.73, 3.66 and 3.53 s. These runs checked every edit in the log, without the judge of histories. The servers' CPU, with the folds, was 43 to 47 s against 47 to 49.
 Batches share the helpers' code, and `lab/bench/leader` gives the same hashes and allocates as much as before.
 
-**What lost.** Keeping every head, so that none is derived twice, gave 4.35 to 4.42 s against 4.30 to 4.48. It was a switch in a trial, and was not kept.
+**What lost.** Keeping every head, so that none is derived twice, gave 4.35 to 4.42 s against 4.30 to 4.48. The commit is "Try keeping every head of a space".
 
 ## In the way
 

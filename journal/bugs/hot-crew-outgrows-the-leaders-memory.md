@@ -8,7 +8,7 @@
 
 **Cause.** A leader decides such edits about twice as fast as it folds them, and keeps the tail in memory. The only brake was the node's, which is an average over 32 spaces so that one cannot slow the rest. So nothing slowed that one either.
 
-**Fix.** A space has a brake of its own, in `internal/shard/decide/brake.go`. Once its tail is over a quarter of the leader's memory (at least 64 MiB, and at most 256), its backlogs are decided one push at a time, with pauses in between. The pause grows with the tail, up to 2 s, so a space whose folds fail still gets on. Live edits and other spaces do not wait.
+**Fix.** A space has a brake of its own, in `internal/shard/decide/brake.go`. Once its tail is over a quarter of the leader's memory (at least 64 MiB, and at most 1.5 GiB), its backlogs are decided one push at a time, with pauses in between. The pause grows with the tail, up to 2 s, so a space whose folds fail still gets on. Live edits and other spaces do not wait.
 
 | Option | |
 |---|---|
@@ -22,7 +22,13 @@ With the tail bounded, a second fault showed. Whenever a fold or an expiry short
 **Tests.** `TestBacklogsWaitWhileATailIsTooLongAndLiveEditsDoNot`, those in `brake_test.go`, `TestALeaderKeepsItsTailWhenHistoriesExpire` and `TestMarksThatHaveKeptOnlyTheirTailGiveTheResultsOfTheFullSteps`, all in `internal/shard/decide`.
 On a busy machine the finder's script had marks of at most 305 MiB and a node of at most 1,704, where it had been killed.
 
+**A mistake of ours.** We first capped the share at 256 MiB, so that a new leader would have little to read. A crew of 400 then crawled on a node with room for its whole tail: 148 devices were still waiting after four minutes, where the code before the fix had synced them all in 52 s, with 7 GB. With the higher cap they took 87 s. Each is one run on a busy machine, and in the last two the folds had not ended when we stopped them.
+
 **Cost.** A crew whose tail reaches its share is as slow as its folds.
 
-**What is left.** That crew still does not finish in minutes. Its busiest notes grow with each writer, and each merge and conflict repeats a whole note, so the log grows with the square of the crew. After 200 devices, one core decided only a few hundred edits a second.
-Over a third of deciding was then the check of the quota for conflicts, which reads all of a record's. The cure is a result that does not repeat its text, which [changes what every device installs](../cost-of-resolving.md#what-is-left).
+**What is left.** On a small node such a crew still does not finish in minutes, as [a script](../../lab/open/limits/crowd-that-corrects-one-text-crawls.mjs) shows. Its busiest notes grow with each writer, and each merge and conflict repeats a whole note, so the log grows with the square of the crew. After about 220 devices the space decides only a few hundred edits a second.
+
+- Its ledgers then pass their limit, and are shortened again after every few folds. Each 512 KB of that work makes the next push derive all of its heads again, which takes seconds, and the next 512 KB waits for that push. To drop only the heads of the records that have changed is the fix that we would try next. The marks must then go on noting the upsets of records that they have yet to read again.
+- We tried pauses of four times a push's length, and putting off the shortening while the tail is long, in "Try longer pauses for a braked space, and shortening its histories later". After 160 s, 138 devices were waiting and not 161, and the space stood still for 20 s at a time. We removed it.
+- In that trial the busiest note also reached its quota of open conflicts, and 466 valid edits were rejected as `quota_exceeded` and kept. That quota is checked only once a space has folded enough conflicts, so a larger node rejected none.
+- The whole cure is a result that does not repeat its text, which [changes what every device installs](../cost-of-resolving.md#what-is-left).
