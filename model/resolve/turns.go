@@ -18,6 +18,7 @@ const maxTurns, maxTurnBytes = 128, 4 << 20
 type turns struct {
 	state     field.State
 	conflicts []lens.Conflict
+	races     []lens.Conflict // those of them that are over two figures of a sum
 	steps     []*step
 	// isWhole says that no step was left out, and isSure that their order and meaning are beyond doubt.
 	isWhole, isSure bool
@@ -53,10 +54,28 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 	case !r.isWhole || !f.Agree(r.state, result.Next) || !isExact && f.Rule(f.index(w.Slot)) == "" && slices.ContainsFunc(r.conflicts, s.hasLost):
 		result.Losses = append(result.Losses, result.OutOfTurn...)
 	}
-	if isExact && len(r.conflicts) == 0 {
+	found := append(s.conflictsInTurn(f, &r, &result, isRevised), s.untoldRivals(f, &r, &result)...)
+	if isExact && !slices.ContainsFunc(r.conflicts, func(c lens.Conflict) bool { return !r.isRace(c.ID()) }) {
 		s.closeDoubts(f, &r)
 	}
-	return result, append(s.conflictsInTurn(f, &r, &result, isRevised), s.untoldRivals(f, &r, &result)...)
+	if isExact {
+		found = append(found, s.untoldRaces(&r, &result)...)
+	}
+	return result, found
+}
+
+// isRace reports whether a conflict of the replay is over two figures that raced.
+func (r *turns) isRace(id lens.ConflictID) bool {
+	return slices.ContainsFunc(r.races, func(c lens.Conflict) bool { return c.ID() == id })
+}
+
+// untoldRaces returns the conflicts of a replay over figures that raced, unless they are open or settled. Each is the later figure's,
+// which met no rival if it arrived first. A recount that loses to it on arrival has told of that race.
+func (s *step) untoldRaces(r *turns, result *field.Result) []lens.Conflict {
+	return slices.DeleteFunc(slices.Clone(r.races), func(c lens.Conflict) bool {
+		willTell := func(l field.Loss) bool { return l.Won.By.Op == c.Lost.Op }
+		return s.conflict(c.ID()) != nil || s.isSettled(c.ID()) || slices.ContainsFunc(result.Losses, willTell)
+	})
 }
 
 // hasForgottenAny reports whether any of some ops has left the history. A replay would then take it for earlier than all of its steps.
@@ -174,7 +193,7 @@ func (s *step) play(f *compiledField, r *turns, trial *claims, last *lens.Write)
 			}
 		}
 		trial.cells = s.t.Prune(s.key.Table, trial.cells)
-		r.conflicts = append(r.conflicts, turn.effect.Opened...)
+		r.conflicts, r.races = append(r.conflicts, turn.effect.Opened...), append(r.races, turn.overRaces...)
 	}
 	r.state = f.fold(trial.cells)
 }
@@ -231,7 +250,7 @@ func (s *step) closeDoubts(f *compiledField, r *turns) {
 			})
 		}
 		isOfField := len(c.Lost.Sets) > 0 && !slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool { return !f.has(set.Slot) })
-		if c.Kind == lens.Overwrite && isOfField && isReplayed(c.Lost.Op) && isReplayed(c.Won.Op) {
+		if c.Kind == lens.Overwrite && isOfField && isReplayed(c.Lost.Op) && isReplayed(c.Won.Op) && !r.isRace(c.ID()) {
 			s.close(c.ID())
 		}
 	}

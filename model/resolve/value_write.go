@@ -87,6 +87,8 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 		}
 		if loss.IsRivalry {
 			s.overRivalWords = append(s.overRivalWords, c)
+		} else if loss.IsRace {
+			s.overRaces = append(s.overRaces, c)
 		}
 	}
 	for _, c := range rivalries {

@@ -25,12 +25,22 @@ func (r *resolution) noteFigure() {
 // racesFigure reports whether the write types a figure, and the sum's last one is a colleague's that its author had not seen.
 // Two people who each type 300 over 500 may have counted the same stock, or may each have taken 200.
 // The rest of her backlog follows a figure of her own, so she is told once.
+// Whoever has seen a figure has seen those before it, unless it was late.
 func (r *resolution) racesFigure() bool {
 	if !r.typesFigure() {
 		return false
 	}
-	last, ok := r.book.removed.last(r.figureHash())
-	return ok && last.by.IsColleague(r.w.By) && !r.w.View.Saw(last.by) && !r.w.SeenBy(last.by)
+	figures := &r.book.removed
+	for place := figures.find(r.figureHash()); place >= 0; place = figures.before(place) {
+		if by := figures.list[place].by; !by.IsColleague(r.w.By) {
+			break
+		} else if !r.w.View.Saw(by) && !r.w.SeenBy(by) {
+			return true
+		} else if !by.IsLate() {
+			break
+		}
+	}
+	return false
 }
 
 // mayBeRecount reports whether a figure takes a sum below zero, where neither its author nor the server had it.
@@ -43,11 +53,12 @@ func (r *resolution) mayBeRecount() bool {
 // offerFigure reports a doubt about a change to a sum. If the total would read as the typed figure in the writer's own units,
 // it uses those of the change, so that the sides differ and a keep has an effect.
 func (r *resolution) offerFigure(state State, c change) {
-	if w := r.w; equal(r.make(state, c)[w.Slot].Value, w.Value) {
-		r.lose(w.By, c.slot, encode(c.value))
-	} else {
-		r.lose(w.By, w.Slot, encode(w.Value))
+	w := r.w
+	slot, figure := w.Slot, w.Value
+	if equal(r.make(state, c)[w.Slot].Value, w.Value) {
+		slot, figure = c.slot, c.value
 	}
+	r.report(Loss{Lost: Side{w.By, slot, encode(figure)}, Won: Side{By: w.By, Slot: r.cause(slot)}, IsRace: r.racesFigure()})
 }
 
 // overdraws reports whether the write's difference takes its sum below zero, although neither its value nor the present figure is.

@@ -66,6 +66,8 @@ type Loss struct {
 	IsGuess bool
 	// IsRivalry says that both have replaced the same words of a text, which has both replacements.
 	IsRivalry bool
+	// IsRace says that a typed figure is in doubt, and that its author had missed a colleague's.
+	IsRace bool
 }
 
 // A Side is what one op of a [Loss] would have a slot hold. To write the lost side's value brings it back.
