@@ -27,8 +27,12 @@ type amendmentMemo struct {
 
 // seenRevision returns the oldest revision of the catalog under which an op can have been made, or 0 if the log cannot tell.
 func (w *work) seenRevision(op *lens.Op) uint64 {
-	if seen := &w.amendments; seen.cursor != op.Seen.Cursor {
-		seen.cursor, seen.revision = op.Seen.Cursor, w.tx.RevisionAt(op.Seen.Cursor, w.tx.Epoch())
+	switch seen, cursor := &w.amendments, op.Seen.Cursor; {
+	case seen.cursor == cursor:
+	case cursor.Epoch == w.tx.Epoch():
+		seen.cursor, seen.revision = cursor, w.tx.RevisionAt(cursor, cursor.Epoch)
+	default:
+		seen.cursor, seen.revision = cursor, w.tx.RevisionBeforeRestore(cursor)
 	}
 	return w.amendments.revision
 }
@@ -40,7 +44,8 @@ func (w *work) checkFormerEntities() *lens.Error {
 	}
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
-		if !w.resolver.IsEntity(op.Table) || op.Program || op.Again != nil || op.Kind() == lens.Delete {
+		keepsWinner := op.Settle != nil && !op.Settle.Lost
+		if !w.resolver.IsEntity(op.Table) || op.Program || op.Again != nil || op.Kind() == lens.Delete || keepsWinner {
 			continue
 		}
 		if w.idsOf(formerEntities{op.Table, w.seenRevision(op)})[op.ID] {
