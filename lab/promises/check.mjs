@@ -665,7 +665,7 @@ export function check(events, judged = () => true) {
         `${x.a} at v${x.v}, ${time(x.t)}`,
       );
 
-  // Conflicts. Only `shared`, `count` and deletes can have any, and for `shared` the model gives exactly which.
+  // Conflicts. Only `shared`, `count` and deletes can have any, and for the first two the model gives exactly which.
   const owed = new Map();
   for (const [k, all] of history)
     if (k.endsWith("/shared"))
@@ -680,16 +680,21 @@ export function check(events, judged = () => true) {
             });
         });
   stats.conflicts = owed.size;
-  // A typed total is in doubt if it may have missed a colleague's.
-  const doubtsCount = ({ id, lost, won }) => {
-    const totals = (history.get(`${id}/count`) ?? []).filter((x) => applied(x.e));
-    return (
-      lost.field === "count" &&
-      lost.position === won.position &&
-      totals.some(({ e }) => e.a === won.subject) &&
-      totals.some(({ e }) => e.a !== won.subject)
-    );
-  };
+  // A device's total is in doubt just if the sum has changed, and the last total before it is a colleague's that it had not seen.
+  const races = new Map();
+  for (const [k, all] of history) {
+    if (!k.endsWith("/count")) continue;
+    let [total, rival] = [0];
+    for (const { e, value } of all.filter((x) => applied(x.e)).sort((x, y) => rank(x) - rank(y))) {
+      const { figure, marks } = e.typed ?? {};
+      if (marks && rival && rival.a !== e.a && rival.n > (marks[rival.a] ?? 0))
+        if (figure - value !== total) races.set(`${k} ${e.a} ${figure}`, { e, rival });
+      [total, rival] = [total + value, e.typed ? e : rival];
+    }
+  }
+  stats.races = races.size;
+  const raceOf = ({ id, lost, won }) =>
+    lost.position === won.position && `${id}/${lost.field} ${won.subject} ${lost.value}`;
   const holders = [
     { a: "the server", conflicts: of("space").flatMap((x) => x.conflicts) },
     ...of("final"),
@@ -707,8 +712,8 @@ export function check(events, judged = () => true) {
       const pair = `${x.lost.value}<${x.won.value}`,
         detail = `${a}: ${short({ id: x.id, fields: x.fields, lost: [x.lost.subject, x.lost.version, x.lost.position], won: [x.won.subject, x.won.version, x.won.position], values: [x.lost.value, x.won.value], work: x.lost.work })}`;
       const key = `${x.id}${x.lost.subject}${x.won.subject}${x.lost.position ?? pair}${x.won.position}`;
-      if (doubtsCount(x)) continue;
-      has.add(pair);
+      has.add(raceOf(x) || pair);
+      if (races.has(raceOf(x))) continue;
       if (x.lost.subject === x.won.subject)
         bad(
           "P12",
@@ -732,6 +737,9 @@ export function check(events, judged = () => true) {
           key,
         );
     }
+    for (const [race, { e, rival }] of a === "the server" ? races : [])
+      if (!has.has(race))
+        bad("P12", "two typed totals race with no conflict", `${name(e)} and ${name(rival)}`);
     for (const [pair, o] of owed)
       if (
         !has.has(pair) &&

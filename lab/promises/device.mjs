@@ -124,6 +124,14 @@ function read(more) {
   log("read", { v, delta, ...more });
 }
 
+// The number of each actor's last marked edit that a record shows.
+const marksOf = (rec) =>
+  Object.fromEntries(
+    Object.entries(rec)
+      .filter(([f, mark]) => f.startsWith("mark_") && mark)
+      .map(([f, mark]) => [f.slice("mark_".length), Number(mark.split("#")[1])]),
+  );
+
 const forms = new Map(); // These are older copies of records, as a form that has been open for a while shows them.
 async function write(hot) {
   const space = hot ? jobs[hot].space : r.pick(spaces),
@@ -178,6 +186,7 @@ async function write(hot) {
     space,
     writes,
     ...("shared" in sets && { shown: rec.shared }),
+    ...("count" in sets && { typed: { figure: patch.count, marks: marksOf(rec) } }),
     ...(form && { form: true }),
     ...(patch.address && { carried: cellsOf(v, { address: patch.address }) }),
   });

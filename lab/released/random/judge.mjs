@@ -91,19 +91,10 @@ export function judge(before, intents, after, conflicts) {
 
   const hasGone = (label, job) =>
     unsure.has(label) || removed.has(label) || items[label]?.job !== job;
-  // A typed total is in doubt if it has missed a colleague's.
-  const racesTotal = ({ id, fields, lost, won }) =>
-    `${fields}` === "bolts" &&
-    lost.position === won.position &&
-    intents.some(
-      ({ kind, job, user }) =>
-        kind === "sum" && job === id && user !== won.subject,
-    );
   for (const conflict of conflicts) {
     const [{ id, fields, lost, won }, labels] = [conflict, labelsOf(conflict)];
     if (
       fields[0] !== "permit" &&
-      !racesTotal(conflict) &&
       !(labels[0] && labels.every((label) => hasGone(label, id)))
     )
       problems.push(
