@@ -20,3 +20,5 @@ The note ends when either side has taken a figure from the other, or if the copy
 
 **The cost.** That one copy writes each of the table's shadows up to twice. If a new column is left empty and is not written back, its first addition replaces the figure that the record had, with a conflict, since it cannot be told from a late filling.
 A column that was dropped and is added again goes on from the figure that its row last had. Sums that have been doubled already stay so.
+
+**Review.** A model that had not written the fix added the column empty, filled, filled from a stale figure, and while the source ran. Each total was right or had a conflict, and an upgrade from 0.4 took no sum for new. Both costs above are real. With no write-back, an addition of 3 to an empty column replaces 90 with a conflict, where 0.4 gave 93. A column that is added again counts additions twice with nobody told, which is now a known issue. A kill during the copy was not tried.

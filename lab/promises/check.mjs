@@ -902,6 +902,7 @@ export function tamper(events, clean) {
     erased = events.find((x) => x.e === "erase" && x.ok && !x.child);
   const ownMark = (x) =>
     x.e === "read" && !x.final && Object.values(x.delta).find((r) => plain(r) && r[`mark_${x.a}`]);
+  const sawAll = Object.fromEntries(DEVICES.map((a) => [a, Infinity]));
   const cases = [
     [
       "an acknowledged value is missing at the end",
@@ -1046,6 +1047,21 @@ export function tamper(events, clean) {
       "an erased value stays in a log",
       "P18",
       swap(space, (x) => void (x.log[0].note = secret(clean.run.seed, erased?.job))),
+    ],
+    [
+      "a total that had missed nothing is in doubt",
+      "P12",
+      (all) => all.map((x) => (x.typed ? { ...x, typed: { ...x.typed, marks: sawAll } } : x)),
+    ],
+    [
+      "two totals race with no conflict",
+      "P12",
+      (all) =>
+        all.map((x) =>
+          x.conflicts
+            ? { ...x, conflicts: x.conflicts.filter((c) => c.lost.field !== "count") }
+            : x,
+        ),
     ],
     [
       "a sum counts an addition twice",
