@@ -41,4 +41,4 @@ Without it, seed 701011 plays another history, which has a needless conflict ove
 
 **Review.** A model that had not written the change played races on real nodes, beside release 0.4: with backlogs, increments, keeps, relaunches, a restart, an upgrade between the two figures, and restores in every order. Five figures that were typed in turn had no conflict in any order of return. [A restore could hide the race](bugs/a-restore-hides-a-race-of-typed-figures.md), which is mended. That a backlog's conflict offers its first figure is now a known issue.
 The check of promises now records each typed total with the marks that were on show. In 50 s under faults it wanted 134 such conflicts, and the server had exactly those. The check of clashes, the second audit and ordinary use still only allow the conflict, so they would pass a server that never opens it. The first and last also allow it for any racing figure, and not only the last.
-The fleet now increments in seven of eight updates to a sum. Its edits, sizes and keys are the same, but an increment skips the search for what explains its base, and opens no conflict. So a figure for a scenario with sums is not comparable across that change. That was not timed.
+The fleet now increments in seven of eight updates to a sum. Its rates and keys are the same, but an increment skips the search for what explains its base, and opens no conflict. So a figure for a scenario with sums is not comparable across that change. That was not timed.

@@ -1853,3 +1853,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An upsert into a union takes every list for that of the last source](upsert-into-a-union-takes-every-list-for-the-last-sources.md)
 - [An upsert reads a history for each row that adds an item](upsert-reads-a-history-for-each-row-that-adds-an-item.md)
 - [A brief connection was given a socket that had nearly had its time](brief-connection-gets-a-used-socket.md)
+- [A restore hides a race of typed figures](a-restore-hides-a-race-of-typed-figures.md)
+- [A restore makes an amendment new again](a-restore-makes-an-amendment-new-again.md)

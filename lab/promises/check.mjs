@@ -1051,12 +1051,15 @@ export function tamper(events, clean) {
     [
       "a total that had missed nothing is in doubt",
       "P12",
-      (all) => all.map((x) => (x.typed ? { ...x, typed: { ...x.typed, marks: sawAll } } : x)),
+      (all) =>
+        clean.stats.races &&
+        all.map((x) => (x.typed ? { ...x, typed: { ...x.typed, marks: sawAll } } : x)),
     ],
     [
       "two totals race with no conflict",
       "P12",
       (all) =>
+        clean.stats.races &&
         all.map((x) =>
           x.conflicts
             ? { ...x, conflicts: x.conflicts.filter((c) => c.lost.field !== "count") }
