@@ -56,7 +56,9 @@ func Repair(tx *lead.Tx, key lens.Key) (hasQueued bool) { return OfRepair(tx, tx
 // OfRepair sends those notices for the repair that has just been logged.
 func OfRepair(tx *lead.Tx, repair *resolve.Repair) (hasQueued bool) {
 	for on, c := range repair.Conflicts {
-		if seats := seat.Read(tx.View, on); seats != nil && c.Repaired == tx.Head() {
+		if c.Repaired != tx.Head() {
+			continue
+		} else if seats := seat.Read(tx.View, on); seats != nil {
 			owner, _ := seats.Owner()
 			hasQueued = Send(tx, lens.Address{Key: on, Home: owner.Home}, c.Notice(false)) || hasQueued
 		}
