@@ -80,3 +80,19 @@ That is 2 of the node's 38 s, which took 28 s with no rollback. **So most of an 
 | Skip a field that nobody wrote in the amended version | Unsound. The lens also cuts and merges the writes of older versions |
 | Follow the steps from before the lens, and do not decide them again | To follow a step on a field with a lens costs nearly as much, and most steps in the real profile were later than the lens |
 | Call a repair idle if it leaves the checkpoint as it was | It would save logging some of the 281. But those are the longest histories, and each new leader would replay them again until they expire |
+
+## Repairs before a run's first edit
+
+Cleaner profiles, from fresh data, showed a second cost. A repair takes a position in the log, so in the midst of a backlog it cuts the run in two. The leader then packs each piece anew, sends the pieces back to their author, and loses what it had resolved ahead.
+Packing those pieces was a seventh of the repairs' CPU, and making a checkpoint of every field for each repaired record a sixth. Looking up a record's seat for each of its old conflicts was a twentieth, and is simply gone.
+
+We built the rest in "Make a run's repairs before its first edit, and leave their checkpoints to the fold", and **took it out again, since we could not show a gain.**
+
+| | As it is | No checkpoint | That, and ahead for edits that meet the amendment | That, and ahead for every edit |
+|---|---|---|---|---|
+| Three nodes with room, on a quiet machine: CPU seconds, median and range of six | 31.2 (30.1 to 38.1) | 32.6 (29.0 to 37.4) | 30.6 (27.8 to 36.1) | 33.3 (29.8 to 37.5) |
+| One full core, on a busy machine: CPU seconds, twice | 20.7, 21.5 | 21.4, 19.6 | 21.1, 22.5 | 20.4, 20.0 |
+| The first of those: deciding; folding | 8.2; 1.7 | 7.9; 2.1 | 7.4; 2.5 | 7.3; 2.4 |
+
+The first row was the wrong test. With room, the sweep probably ends before most backlogs come, while on a full node it rests, and edits make the repairs. The last row suggests that a tenth of deciding moves to folding, which a storm puts off.
+Full nodes with several replicas, on a quiet machine, would settle it.

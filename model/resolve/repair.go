@@ -276,8 +276,11 @@ func (res *Resolver) repaired(key lens.Key, r *Record, amended *part) (fresh *Re
 	return fresh, isSplit
 }
 
-// packRepaired is [Resolver.Pack], but leaves the checkpoint to the next fold. To make one would derive the claims of every field.
+// packRepaired is [Resolver.Pack], but leaves it to the next fold to move on a checkpoint that has outlasted the repair.
 func (res *Resolver) packRepaired(table schema.Slot, r *Record) string {
+	if r.checkpoint == "" {
+		return res.Pack(table, r)
+	}
 	res.prune(table, r)
 	return r.encodeLedger(nil)
 }

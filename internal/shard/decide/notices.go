@@ -52,7 +52,6 @@ func (w *work) repairRecord(key lens.Key) {
 	if repair := w.resolver.Repair(key, record, w.position(), find); !repair.IsIdle {
 		w.flush()
 		w.tx.AppendRepair(&repair)
-		w.repairedBytes += len(repair.Note)
 		w.hasNotices = notice.OfRepair(w.tx, &repair) || w.hasNotices
 		w.marks.CatchUp()
 	}

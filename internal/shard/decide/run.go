@@ -33,8 +33,6 @@ type work struct {
 	// conflicted has the moved records on which the work has opened conflicts, each with the position of the first.
 	conflicted map[lens.Key]uint64
 	hasNotices bool // for other spaces
-	// repairedBytes is the size of the ledgers that its repairs have logged.
-	repairedBytes int
 	// ahead says how the marks' present forecasts, if there are any, are resolved.
 	ahead  foresight
 	sequel *track
@@ -178,7 +176,6 @@ func (w *work) beginRun(bodies wire.Edits) bool {
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
 	w.log.begin(run, "")
-	w.repairAhead()
 	w.foresight = w.chooseForesight()
 	return true
 }

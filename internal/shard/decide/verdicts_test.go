@@ -193,8 +193,7 @@ func TestARetryCountsOnce(t *testing.T) {
 	r.expect(r.field("j", "count"), "15")
 }
 
-// racedUnderAWrongLens returns a shard whose lens has been amended, and which has not been swept.
-func racedUnderAWrongLens(t *testing.T) *rig {
+func TestARecordIsRepairedBeforeAnEditToItsAmendedField(t *testing.T) {
 	r := newRig(t, quota.Default)
 	second := func(separator string) migration.File {
 		return must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, separator)))
@@ -208,22 +207,9 @@ func racedUnderAWrongLens(t *testing.T) *rig {
 	r.expect([]any{r.field("j", "address"), r.conflicts("j")}, []any{"14 Elm, Dover", 1})
 	r.Fold(crew)
 	r.evolve(migration.Amend(r.t.Catalog(), second(", ")))
-	return r
-}
-
-func TestARecordIsRepairedBeforeAnEditToItsAmendedField(t *testing.T) {
-	r := racedUnderAWrongLens(t)
-	cy := r.tablet("cy")
-	title, address := cy.edit(update("j", `"title": "a"`)), cy.edit(update("j", `"address": "15 Elm, Dover"`))
-	r.expect([]any{cy.push(title), cy.push(address)}, []any{"4", "6"})
+	cy = r.tablet("cy")
+	r.expect(cy.push(cy.edit(update("j", `"title": "a"`)), cy.edit(update("j", `"address": "15 Elm, Dover"`))), "4 6")
 	r.expect([]any{r.field("j", "address"), r.conflicts("j")}, []any{"15 Elm, Hull", 0})
-}
-
-func TestARepairDoesNotCutARunInTwo(t *testing.T) {
-	r := racedUnderAWrongLens(t)
-	cy := r.tablet("cy")
-	r.expect(cy.push(cy.edit(update("j", `"title": "a"`)), cy.edit(update("j", `"address": "15 Elm, Dover"`))), "5 6")
-	r.expect([]any{r.field("j", "address"), r.field("j", "title"), r.conflicts("j")}, []any{"15 Elm, Hull", "a", 0})
 }
 
 func TestAnErasedFieldIsNotStoredAgain(t *testing.T) {
