@@ -78,7 +78,8 @@ The trial changed only those constants, and was not kept.
 
 ## What stands in the way
 
-**At the national fleet's density, on nine nodes, a live edit took about 455 µs before these changes, against a target of 280.** These are the real nodes' 719 µs, at a third of that load for each core:
+**At the national fleet's density, on nine nodes, a live edit took about 455 µs before these changes, against a target of 280.** [The slice](fifth-speed-results.md) still takes 414 to 465, since a node of one core already had a slow monitor.
+These are the real nodes' 719 µs, at a third of that load for each core:
 
 | µs | | Why it stays |
 |---|---|---|
