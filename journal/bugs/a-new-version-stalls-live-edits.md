@@ -15,3 +15,12 @@ If a new catalog has divided a field, the space begins afresh, as before.
 **The tests.** `TestMarksOutlastANewVersion` fails without the fix. The laws of shortcuts and of deputies already publish, roll back and amend in the midst of their histories, and compare every result with the full resolver's.
 
 **What it gained.** In the next run on those machines, the same publication left the p99 of acks at 0.17 s, and took the servers from 36 cores to 42. That run had half as many edits in its tails, so it is no fair pair.
+
+Old and new then ran side by side three times, on a busy machine. Each was one node of two cores, with 46 spaces whose tails a true two weeks had left, and 750 live edits a second over links of 60 ms.
+
+| In the second of the publication | Old | New |
+|---|---|---|
+| The p99 of acks, which was about 155 ms before and after | 201, 196, 295 ms | 160, 167, 219 ms |
+| The node's CPU seconds, which were about 0.4 before and after | 0.74, 0.71, 0.88 | 0.53, 0.54, 0.61 |
+
+Over the ten seconds from then on, the CPU did not differ by more than the noise. A real node led over ten times as many spaces, so this shows the direction and not the size.
