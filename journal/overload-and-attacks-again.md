@@ -24,8 +24,8 @@ The second run also has devices among the bystanders, and came after much other 
 
 The devices' p99 was never more than 1 ms above the programs', and that of the large edits never more than 2.
 
-- **`guest`** was then mended: [one costly merge had held the bystanders' space](a-stage-always-ends.md#what-it-costs).
-- **`moves`** had failed steadily on the busy machine, and [its steps now yield](bugs/large-moves-and-long-tails-slow-the-neighbours.md). Here that halved the median, from 25 ms to 11, and left the p99 as it was.
+- **`guest`** was then mended: [one costly merge had held the bystanders' space](a-stage-always-ends.md#what-it-costs). On four cores of the busy machine it then gave 79 and 76 ms, against 228.
+- **`moves`** had failed steadily on the busy machine, and [its steps now yield](bugs/large-moves-and-long-tails-slow-the-neighbours.md). Here that halved the median, from 25 ms to 11, and left the p99 as it was. Played in turn on four cores of the busy machine, the p99 was 347, 359 and 383 ms before, and 127, 103 and 246 after. The devices had **253** in that last run, so it has no margin there.
 - **`packed`** gave 141 and 157 ms in two more runs on the busy machine. In the first, all slow acks fell within a second and a half. Its leader spends a quarter of its time in deciding edits of 4,096 ops to one record, and a fifth in reading that record's history. We have not found which step holds the others up.
 - **`bytes`** was not changed. We take its 317 ms for the shared disk, but did not show that.
 - **`idle`** once gave 1,382 ms on the busy machine, and 32 and 33 ms in two more runs. We suspected the collector, since the leader's heap has 1.7 GB, but a forced collection on each node delayed nothing. The cause is unknown.
