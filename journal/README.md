@@ -398,3 +398,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [The national fleet's tail](the-national-tail.md)
 - [The sweep of overload and the attacks, played again](overload-and-attacks-again.md)
 - [The slice, before and after the work on the storm's tail](fifth-speed-results.md)
+- [An independent test of the speed work](independent-test-of-the-speed-work.md)

@@ -1855,3 +1855,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A brief connection was given a socket that had nearly had its time](brief-connection-gets-a-used-socket.md)
 - [A restore hides a race of typed figures](a-restore-hides-a-race-of-typed-figures.md)
 - [A restore makes an amendment new again](a-restore-makes-an-amendment-new-again.md)
+- [The download of a part lacked children](download-of-a-part-lacks-children.md)

@@ -25,3 +25,5 @@ Two more cases had to be ruled out. A child may have left and come back with its
 The token is a few bytes longer, and an index reads its space's log once for such a download, while its other readers wait.
 
 **What remains.** If records have entered or left the part before the new index's floor, only the first fix applies. The download then starts again if its pages have changed, or had all been sent.
+
+**Review of the second fix.** An independent test, by a model, found that it [lost children](download-of-a-part-lacks-children.md) if the download went on under an older index. That is mended.

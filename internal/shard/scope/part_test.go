@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -406,4 +407,28 @@ func TestPagesGoOnUnderANewIndexUnlessRecordsHaveEnteredOrLeftThem(t *testing.T)
 			expect(t, "the first", fmt.Sprint(ana.Record(r.key("jobs", "").Table, "j00")), fmt.Sprint(fresh.Record(r.key("jobs", "").Table, "j00")))
 		})
 	}
+}
+
+// A new index takes all below a changed record to have changed. An older one, as a deputy has, knows better.
+func TestADownloadThatGoesBackToAnOlderIndexLacksNoChildren(t *testing.T) {
+	r := newRigOf(t, shardtest.Config{Replicas: 2})
+	r.publish(allRules)
+	for i := range 20 {
+		r.dispatch(fmt.Sprintf(`create jobs j%02d {"assignee": "ana", "notes": %q}`, i, strings.Repeat("x", 3000)),
+			fmt.Sprintf(`create readings r%02d {"job_id": "j%02[1]d"}`, i))
+	}
+	ana, fresh := r.device("ana", nil), r.device("ana", nil)
+	ana.isSliced = true
+	ana.take(ana.pull().Frames, 3)
+	for i := range 20 {
+		r.dispatch(fmt.Sprintf(`update jobs j%02d {"title": "Changed"}`, i))
+	}
+	r.Fold(depot)
+	r.Lead(1)
+	ana.take(ana.pull().Frames, 1)
+	r.Lead(0)
+	ana.sync()
+	fresh.sync()
+	expect(t, "copies", ana.newCopies, 1)
+	expect(t, "her readings", ana.ids("readings"), fresh.ids("readings"))
 }

@@ -133,6 +133,8 @@ type planner struct {
 type touch struct {
 	lastIn  *label
 	wasHeld bool // before the stretch
+	// isGuess says that only a record above it is known to have changed. Another index may send it in no round, so the pages must have it.
+	isGuess bool
 }
 
 // Plan works out the answer to a request. The index is level with the view.
@@ -220,7 +222,7 @@ func (p *planner) touchedAfter(position uint64) (touched map[lens.Key]touch) {
 		}
 		for _, e := range events {
 			if t := touched[e.row.key]; t.lastIn != l {
-				touched[e.row.key] = touch{l, t.wasHeld || e.kind != entered}
+				touched[e.row.key] = touch{lastIn: l, wasHeld: t.wasHeld || e.kind != entered}
 			}
 		}
 	}
@@ -240,7 +242,7 @@ func (p *planner) choosePages(touched map[lens.Key]touch) {
 	var visit func(*row)
 	visit = func(r *row) {
 		if first.wants(r.key) {
-			if _, isTouched := touched[r.key]; !isTouched {
+			if t, isTouched := touched[r.key]; !isTouched || t.isGuess {
 				first.add(r.item())
 			}
 		} else if p.form == asRebased && r.key.Compare(p.paged) <= 0 {

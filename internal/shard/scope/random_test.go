@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -197,10 +198,19 @@ func (h *history) readWhole() {
 
 // Few edits come between one device's brief connections, so its records are often the same ones under the next index.
 func TestDownloadsThatOutlastTheirIndexesAgreeWithAFilterOfTheWhole(t *testing.T) {
+	t.Run("one leader", func(t *testing.T) { playOutlastingDownloads(t, 1) })
+	t.Run("two, of which one may have an older index", func(t *testing.T) { playOutlastingDownloads(t, 2) })
+}
+
+func playOutlastingDownloads(t *testing.T, replicas int) {
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			h := &history{rig: newRig(t, machine.Config{PageBytes: 600}), Rand: rand.New(rand.NewPCG(seed, 84)), rules: allRules, crews: map[*device]string{}}
-			h.pool().Tuning = scope.Tuning{StepBytes: 40, AnswerBytes: 200, Items: 5, Events: 64}
+			r := newRigOf(t, shardtest.Config{Store: machine.Config{PageBytes: 600}, Replicas: replicas})
+			r.publish(allRules)
+			h := &history{rig: r, Rand: rand.New(rand.NewPCG(seed, 84)), rules: allRules, crews: map[*device]string{}}
+			for i := range replicas {
+				h.Node(i).Store.Scopes().Tuning = scope.Tuning{StepBytes: 40, AnswerBytes: 200, Items: 5, Events: 64}
+			}
 			edit := func(texts ...string) {
 				h.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 1, h.ops(1, h.head(), texts...))
 			}
@@ -211,6 +221,9 @@ func TestDownloadsThatOutlastTheirIndexesAgreeWithAFilterOfTheWhole(t *testing.T
 				d := h.device("ana", nil)
 				h.crews[d] = "none"
 				for range 3 + h.IntN(30) {
+					if replicas > 1 {
+						h.Lead(h.IntN(replicas))
+					}
 					switch job := h.IntN(12); h.IntN(12) {
 					case 0:
 						edit(h.edit()...)

@@ -48,7 +48,7 @@ func (x *Index) recall(v *space.View, after uint64) {
 }
 
 // addEarlier adds to some touched records those that the log has changed between a position and the floor, with all below them.
-// Those may have left and come back with their parents, and the pages leave out what has been touched.
+// Those may have left and come back with their parents, and an earlier index has then left them out of its pages.
 func (p *planner) addEarlier(touched map[lens.Key]touch, after uint64) map[lens.Key]touch {
 	if touched == nil {
 		touched = map[lens.Key]touch{}
@@ -58,7 +58,7 @@ func (p *planner) addEarlier(touched map[lens.Key]touch, after uint64) map[lens.
 		if _, isListed := touched[r.key]; isListed {
 			isTouched = true
 		} else if isTouched = isTouched || r.earlier > after; isTouched {
-			touched[r.key] = touch{wasHeld: true}
+			touched[r.key] = touch{wasHeld: true, isGuess: r.earlier <= after}
 		}
 		for _, child := range r.children {
 			visit(child, isTouched)

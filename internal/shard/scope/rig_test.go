@@ -67,13 +67,17 @@ func newRig(t testing.TB, store machine.Config) *rig {
 }
 
 func newRigWithNoRules(t testing.TB, store machine.Config) *rig {
+	return newRigOf(t, shardtest.Config{Store: store})
+}
+
+func newRigOf(t testing.TB, config shardtest.Config) *rig {
 	var files []migration.File
 	for _, text := range migrations {
 		files = append(files, must.Get(migration.Parse("m.yaml", []byte(text))))
 	}
 	_, catalog, err := migration.Plan(schema.NewCatalog(), files)
 	must.Get(0, err)
-	r := &rig{Shard: shardtest.New(t, catalog, shardtest.Config{Store: store}), t: t, trans: must.Get(lens.New(catalog)), seqs: map[string]uint64{}}
+	r := &rig{Shard: shardtest.New(t, catalog, config), t: t, trans: must.Get(lens.New(catalog)), seqs: map[string]uint64{}}
 	decide.New(decide.Config{Leader: r.Leader, Now: r.now})
 	return r
 }
