@@ -84,6 +84,19 @@ To forbid every move that leaves the taker over 100%, unless the giver has twice
 On 30 real nodes that lost two zones in turn, the p99 fell from 17 s to 7.2 with the first form of the rule. That is one run of each, and the second also had other changes.
 While a zone was away, no handover that we could time came more than 1.1 s after it was planned.
 
+### Three local nodes
+
+    make bench-zones FLAGS='-nodes 3 -generator-cores 1 -faults spells -down 30s -load 2.8 -spaces 300 -records 500'
+
+The two binaries differed only in the changes of this page, and ran in turn on a busy machine. Two of the nodes each lost over half of their core for 15 s. No run had a violation.
+
+| | p99, in seconds | Slowest | Handovers |
+|---|---|---|---|
+| Old | 5.4, 7.5, 1.8 | 8.0, 10.9, 2.4 | 7, 9, 4 |
+| New | 2.3, 5.4, 5.0 | 4.3, 8.5, 7.4 | 3, 6, 6 |
+
+**These show no gain beyond the noise.** The simulation predicts little for three nodes too. We have no paired runs on a quiet machine, or on more nodes, so the rule's own gain is only simulated.
+
 ## What a full node can shed without a handover
 
 Little. We profiled the two fullest of those nodes in the first run. Reading cold records took 12% of their CPU, handshakes 8%, queries 7% and warming 3.5%, and folds did not show. We found no work that was done twice.
