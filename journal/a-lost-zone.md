@@ -66,6 +66,20 @@ Each change by itself has only counts, or single runs on a busy machine, with ni
 **Queued pages showed no gain there.** A shard had only about 110 devices, where a real one has 1,400 or more, and the generator was up to 0.7 s late. On the real machines, the slowest 1% of the short backlogs waited 1.6 s for changes before and 1.3 s after, and of the long ones 2.6 s and 0.2 s.
 The hub's change and the slower asking were not measured alone. With both, a node that was cut off used 13% of its core late in the cut, where it had used 19 to 24%.
 
+### The default benchmark
+
+These are three runs of `make bench-zones` at "Record what a lost zone costs now, and what is in the way", with four cases side by side. The host was crowded: it kept the 32 cores waiting for 257, 737 and 569 s in runs of under 90 s.
+No run that ended had a violation. Three did not end within our limit of 85 s, and so have no figures and were not checked. Each roll restarted only three of the six nodes in its 40 s.
+
+| p99; slowest, in seconds | First | Second | Third | Target |
+|---|---|---|---|---|
+| A zone frozen | 1.4; 2.9 | 6.4; 8.0 | 2.1; 3.1 | 2; 4 |
+| The same, with `-thief 5` | 1.5; 2.4 | 6.1; 7.5 | 1.9; 2.5 | 3; 10 |
+| Restarts in turn | 1.0; 1.3 | Stopped | 1.6; 2.7 | 1.5; 3 |
+| The same, with `-thief 5` | 1.0; 1.3 | Stopped | Stopped | 3; 10 |
+
+So every target was met only in the calmest run.
+
 ## What lost, and what we got wrong
 
 - **Working out a zone's deputies from the leaders,** with nothing stored, spread them as well. But one handover then changed 9 other deputies among 60 nodes, where it had changed 0.07, and each would unpack a whole shard. That is `appoint` on a map with no deputies, so it has no commit of its own.
