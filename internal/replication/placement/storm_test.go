@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -9,7 +10,7 @@ import (
 func p99(sorted []float64) float64 { return sorted[len(sorted)*99/100] }
 
 func TestAStormOnUnevenMachinesHasNoLongTail(t *testing.T) {
-	for _, c := range []struct{ steal, wait, moves float64 }{{0.08, 2, 80}, {0.18, 4, 240}} {
+	for _, c := range []struct{ steal, wait, moves, mostMoves float64 }{{0.08, 2, 80, 80}, {0.18, 4, 240, math.Inf(1)}} {
 		var moves []float64
 		for seed := range uint64(3) {
 			for _, before := range []int{5, 120} { // seconds for which the planner has seen the day's traffic
@@ -21,7 +22,7 @@ func TestAStormOnUnevenMachinesHasNoLongTail(t *testing.T) {
 				}
 			}
 		}
-		if median(moves) > c.moves {
+		if median(moves) > c.moves || slices.Max(moves) > c.mostMoves {
 			t.Errorf("with steal of %v, %v leaders move", c.steal, moves)
 		}
 	}
