@@ -33,7 +33,7 @@ func named(t *testing.T, path, pattern string) (names []string) {
 func TestTheUnitAllowsTheSystemCallsThatANodeMakesItself(t *testing.T) {
 	const unit = "systemd/shapeshift.service"
 	named(t, unit, `(?m)^SystemCallErrorNumber=(.+)`) // or else the first call that a library adds would kill every node
-	inTheGroup := " fdatasync madvise prctl recvfrom sendto "
+	inTheGroup := " fdatasync madvise prctl pread64 recvfrom sendto "
 	allowed := named(t, unit, `(?m)^SystemCallFilter=@system-service(.*)`)[0] + inTheGroup
 	must.Do(t, filepath.WalkDir("../internal", func(path string, _ fs.DirEntry, err error) error {
 		if err == nil && strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") {
