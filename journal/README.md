@@ -399,3 +399,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [The sweep of overload and the attacks, played again](overload-and-attacks-again.md)
 - [The slice, before and after the work on the storm's tail](fifth-speed-results.md)
 - [An independent test of the speed work](independent-test-of-the-speed-work.md)
+- [A second reading of the speed work](second-reading-of-the-speed-work.md)
