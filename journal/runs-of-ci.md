@@ -8,6 +8,8 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `23e7fcfd` | Crowded | Failed in 15 minutes | See below |
 | `68072e7e` | Shared, at a load average of about 130 | `make test` passed. We stopped it in the upgrades, to run a later commit | `make test-upgrade` had passed on `c95eb667` |
 | `028eb009` | Quiet | Failed in 17 minutes, in the upgrades | [The mended check of upgrades was wrong in a new way](bugs/upgrade-check-expects-a-conflict-from-after-the-kill.md) |
+| `78c9a10f` | Quiet | Passed in 20 minutes | |
+| `d1655c2f` | Shared, at a load average of 80 to 185 | Failed in 13 minutes | The product: [the socket that tests a link was kept for a brief connection](bugs/brief-connection-gets-a-used-socket.md). And the test of the systemd unit did not know that its group allows `pread64` |
 
 ## The second run
 

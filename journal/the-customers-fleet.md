@@ -50,7 +50,7 @@ In the last run we read those five logs, and each went on with repairs that were
 - **The storm: our instrument.** One generator had half of the slowest 1%, and no server had over 7%. With the cheaper generator, the p99 was 0.54 to 0.70 s in each of the first four periods of ten seconds of a later run.
 - **The migration: busy machines.** Three million edits a second were offered, and at best a million were decided. Generators were full too. Live edits waited as long as backlogs, and 22,000 connections were given up as silent. One node then had 43% of the slowest, with nobody relieving it.
 - **The rollback: busy machines, and short disks.** It followed the 358 million edits of the run before, so a node had 12 GB of state and 7 GB free, and its scratch file held a fraction of its pages. So 250,000 edits a second already filled the nodes. After the amendment they decided about 60,000.
-- **Together: the rollback.** For its first 70 s the cluster decided 1.25 million edits a second, at 73 µs each, and those who returned in the first 40 s took 0.73 s, or 8.5 s at p99. After the amendment it decided 0.15 to 0.5 million, and a return took 30 to 55 s.
+- **Together: the rollback.** For its first 70 s the cluster decided 1.25 million edits a second, at 73 µs each, and those who returned in the first 40 s took 0.73 s, or 8.5 s at p99. After the amendment it decided 0.15 million at first, and about 0.4 over the next two minutes, and a return took 30 to 55 s.
   Each edit to the amended field first repairs its record, and the sweep folds and repairs every space meanwhile. Three quarters of the slowest 1% were on one node, which was full for three and a half minutes.
 
 ## A zone fails
