@@ -57,7 +57,7 @@ The p99 was 6 to 12 s for the first 70 s, and 18 to 27 s after that. We kept no 
 It is no longer the instrument: less the generators' lateness, the p99 is 12.7 s. It is no longer hot crews either. Their p99 was 326 s, and the crews beside them do no worse than others.
 
 **The second run shows that the first was on the edge.** An edit cost a fifth more, so the nodes decided 1.4 million a second, and the queue grew for the whole two minutes. Reading records rose from 18 µs an edit to 29, and the collector from 16 to 24. The disks were read five times as much.
-A node had 7 to 10 GB free, so its scratch file was held to about 5 GB.
+A node had 7 to 10 GB free, so its scratch file was held to about 5 GB. But it missed there only a fifth more often, 510 times a second against 420, so that is not the whole cause.
 
 **With faults: two zones of these machines carried only the day's edits and an eighth of the backlogs.** While a zone was away, the survivors gave 320,000 verdicts a second, whether it had been cut off or killed, against 1,630,000 offered. So we saw no wait that is peculiar to a cut.
 Between the faults the whole cluster gave 820,000, and after them 1.3 million. The queue from the first fault had not drained when the second came, so this run cannot say what either costs by itself.
