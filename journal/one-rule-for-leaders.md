@@ -95,7 +95,25 @@ The two binaries differed only in the changes of this page, and ran in turn on a
 | Old | 5.4, 7.5, 1.8 | 8.0, 10.9, 2.4 | 7, 9, 4 |
 | New | 2.3, 5.4, 5.0 | 4.3, 8.5, 7.4 | 3, 6, 6 |
 
-**These show no gain beyond the noise.** The simulation predicts little for three nodes too. We have no paired runs on a quiet machine, or on more nodes, so the rule's own gain is only simulated.
+**These show no gain beyond the noise.** The simulation predicts little for three nodes too.
+
+### Nine nodes on a quiet machine
+
+    make bench-zones FLAGS='-nodes 9 -generator-cores 14 -faults spells -down 30s -load 2.8 -spaces 900 -records 500 -binary BINARY -generator NEW -keep DIR'
+
+The old binary was `39ea28e7`. The new one was `26e96574` with the fixes of `0bbbee7b` and `6f8e5164`, and nothing else. They ran in turn on 32 cores that did no other work, with the same generator.
+Five of the nodes each lost over half of their core for 15 s, while 3,063 devices returned. No run had a violation.
+
+| | p99, in seconds | Slowest | The p99 of acks, in ms | The servers' CPU seconds | Handovers logged, from the nodes' start |
+|---|---|---|---|---|---|
+| Old | 3.90, 0.82, 0.93 | 12.4, 2.1, 1.7 | 1,155, 177, 184 | 247, 228, 224 | 25, 9, 7 |
+| New | 1.11, 0.65, 0.97 | 4.2, 1.0, 2.4 | 241, 141, 200 | 229, 218, 221 | 6, 4, 11 |
+
+**These show no gain either.** The median p99 was 0.93 s with the old rules and 0.97 with the new, which is within the old runs' range.
+The old rules had one bad run, in which they planned another leader 20 times and the generator's lag had a p99 of 25 ms, against 3 or 4. The new rule had none, but three pairs cannot tell that from chance.
+
+The case is mild. Uncrowded nodes were mostly 50 to 70% busy, and in the other five runs at most two moves were planned. Spells in the simulation last three times as long.
+We have no pairs with longer spells or more load, so the rule's own gain is still only simulated.
 
 ## What a full node can shed without a handover
 
