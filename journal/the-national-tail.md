@@ -90,7 +90,7 @@ These are µs on all replicas, from 60 profiles of each phase.
 | [Hot spaces' brakes, folds and trimming](hot-crews-at-their-pace.md) | `hot-crew-merging` went from 7.6, 4.6, 5.1 s to 3.6, 3.6, 3.5 | Three pairs on a quiet machine |
 | [Beats](beats.md), which we kept | 448 to 468 µs for a live edit, against 491 to 508 without | Three pairs on a quiet machine |
 | [Fewer wake-ups](wake-ups.md) | About 7% of a live edit, on four cores | Three pairs on a quiet machine |
-| [One rule for leaders](one-rule-for-leaders.md) | In its simulation, a queue's p99 went from 9.6 s to 1.6 | See its page for real nodes |
+| [One rule for leaders](one-rule-for-leaders.md) | **None that we could measure:** a p99 of 3.9, 0.82, 0.93 s became 1.1, 0.65, 0.97. In its simulation, a queue's p99 went from 9.6 s to 1.6 | Three pairs on a quiet machine, at a load that needed few moves |
 | [Keeping tails across a new version](bugs/a-new-version-stalls-live-edits.md) | No stall at a publication, where there had been one of 7 s | Two runs on 30 nodes, which are no fair pair. See its page for small nodes |
 | [Asking a record's ledger before a repair](repairing-a-part.md) | About 5% of a node's CPU after a rollback | One pair on a busy machine |
 | [A cheaper generator](a-cheap-fleet.md) | 81 s of CPU fell to 51, and lateness from 69 ms to 5 | Three pairs on a quiet machine |
