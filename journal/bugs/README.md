@@ -1856,3 +1856,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore hides a race of typed figures](a-restore-hides-a-race-of-typed-figures.md)
 - [A restore makes an amendment new again](a-restore-makes-an-amendment-new-again.md)
 - [The download of a part lacked children](download-of-a-part-lacks-children.md)
+- [The twin stories expected a typed figure of release 0.1](twins-expect-a-typed-figure-of-release-01.md)

@@ -34,6 +34,7 @@ async function upgrade(w, all, isOn) {
   const halfOf = (play, half) => play.editsOf(play.story.order[0]).filter((_, i) => i % 2 === half);
   await each(all, async (play) => {
     const [first, ...others] = play.story.order;
+    play.hasOldEdits = isOn;
     await play.start(isOn ? OldUser : SdkUser);
     for (const step of play.story.before)
       await play.take([step]).then(() => play.sync([play.users[step.user], ...play.users]));
