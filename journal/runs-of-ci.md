@@ -11,6 +11,8 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `78c9a10f` | Quiet | Passed in 20 minutes | |
 | `d1655c2f` | Shared, at a load average of 80 to 185 | Failed in 13 minutes | The product: [the socket that tests a link was kept for a brief connection](bugs/brief-connection-gets-a-used-socket.md). And the test of the systemd unit did not know that its group allows `pread64` |
 | `19488827` | Shared, at a load average of 6 to 60 | `make test` passed. It hung in the upgrades | [The twin stories expected a typed figure of release 0.1](bugs/twins-expect-a-typed-figure-of-release-01.md) |
+| `3569850d` | Quiet | Passed in 19 minutes | |
+| `b8a5b860` | CI's own | Failed in 17 minutes, in the upgrades | [The check of upgrades expected both releases to answer a new request alike](bugs/upgrade-check-expects-the-same-answers-to-new-requests.md) |
 
 ## The second run
 

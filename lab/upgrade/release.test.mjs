@@ -9,6 +9,7 @@ import {
   add,
   newWorld,
   OLD,
+  PROMPT,
   publish,
   publishRules,
   recordAt,
@@ -173,3 +174,36 @@ for (const when of ["before", "after"])
     });
     assert.equal((await w.must(recordAt(to, "job"))).bolts, 1002);
   });
+
+test("a late child of an erased job is erased too, if release 0.1 was killed as the job's former space learned of the erasure", async (t) => {
+  const [left, reached] = SPACES;
+  const w = Object.assign(await newWorld(), { bin: OLD });
+  t.after(() => w.stop(["SIGKILL"]));
+  await w.start(["single"]);
+  publish(w);
+  const job = (id) =>
+    op("create", id, { title: id, address: "1 Elm St, Leeds, LS1" });
+  await w.write("cy", left, 1, [job("gone"), job("other")]);
+  const seen = (await w.http(recordAt(left, "gone"))).cursor;
+  const send = (version, edits) => w.send("cy", left, version, edits, { seen });
+  await w.must(recordAt(left, "gone", "/move"), { body: { to: reached } });
+  await w.must(recordAt(reached, "gone", "/erase"), { body: {} });
+  await send(3, [[add("other", 1), add("gone", 1)]]);
+  await w.stop(["SIGKILL"]);
+  Object.assign(w, { bin: BIN }).offline("upgrade", w.at("single"));
+  await w.start(["single"], ...PROMPT);
+  const visit = (kind, set) => ({
+    op: kind,
+    collection: "visits",
+    id: "late",
+    set,
+  });
+  await send(4, [
+    visit("create", { inspection_id: "gone", who: "x" }),
+    visit("update", { who: "SECRET" }),
+  ]);
+  await until("the end of the child's values", async () => {
+    const kept = await w.pages(`spaces/${left}/rejections`, "rejections");
+    return !/SECRET/.test(JSON.stringify(kept));
+  });
+});

@@ -292,12 +292,31 @@ async function moveOfHeld(w) {
   return [];
 }
 
-/** Returns the records that were refused a move because an edit to them is held. Release 0.1 moved those. */
+/** Returns the create of a child below an erased job, if there is one, likewise. */
+function childOfErased(w) {
+  const job = w
+    .command("erase", "list")
+    .split("\n")
+    .filter(Boolean)
+    .map((line) => JSON.parse(line))
+    .findLast(({ collection }) => collection === "inspections");
+  if (!job) return [];
+  const set = { inspection_id: job.id, who: "ana" };
+  const ops = [{ op: "create", collection: "visits", id: "unborn", set }];
+  const body = { version: 4, writer: "late", edits: [{ seq: 1, ops }] };
+  const route = `spaces/${job.space}/edits`;
+  return [{ ids: [job.id], route, body, as: "ana" }];
+}
+
+/** Notes each edit's verdict. Returns the records that were refused a move because an edit to them is held. Release 0.1 moved those. */
 async function repeat(w, requests) {
   const held = [];
-  for (const { ids, route, body, as } of requests) {
+  for (const request of requests) {
+    const { ids, route, body, as } = request;
     const { status, bytes } = await w.http(route, { body, as });
     assert.ok(body.edits ? status === 200 : status < 500, `${route}: ${bytes}`);
+    const verdict = body.edits && JSON.parse(bytes).verdicts[0];
+    (request.codes ??= []).push(verdict?.code ?? verdict?.status);
     if (body.to && /cannot move while a rule holds an edit/.test(bytes))
       held.push(ids[0]);
   }
@@ -342,6 +361,32 @@ const beside = (requests) => (all) => {
     }),
   );
 };
+
+/** Returns the first op of each repeated edit that had these verdicts, from release 0.1 and from the upgraded copy. */
+const judged = (requests, old, upgraded) =>
+  requests
+    .filter(({ codes }) => codes.at(0) === old && codes.at(-1) === upgraded)
+    .map(({ body }) => body.edits[0].ops[0]);
+
+/** Leaves out whether the id of a child that never existed is listed as erased. Release 0.1 lists it only if its job had moved. */
+function unlessUnborn(requests, all) {
+  const unborn = judged(requests, "record_erased", "record_erased")
+    .filter((o) => o.op === "create")
+    .map(({ id }) => `${id} erased`);
+  const isWanted = ([name]) => !unborn.includes(name);
+  return Object.fromEntries(Object.entries(all).filter(isWanted));
+}
+
+/** Adds to the expected sums each late edit that release 0.1 could not follow to its record, and that the upgraded copy applied. */
+function withFollowed(requests, expected) {
+  const all = structuredClone(expected);
+  for (const { id, set } of judged(requests, "record_missing", "applied"))
+    for (const space of SPACES) {
+      const record = all[`${id} ${space} v3 inspections ${id}`];
+      if (record) record.bolts += set?.bolts ?? 0;
+    }
+  return all;
+}
 
 /** Reports whether the space that has a record holds an edit to it. */
 const isHeld = (all, id) =>
@@ -408,7 +453,7 @@ for (let seed = FIRST; seed <= LAST; seed++)
     copy(w.at("cluster"), w.at("killed"));
 
     await start(OLD, "killed");
-    unanswered.push(...(await moveOfHeld(w)));
+    unanswered.push(...(await moveOfHeld(w)), ...childOfErased(w));
     await repeat(w, unanswered);
     await until(
       "the end of a split",
@@ -433,10 +478,15 @@ for (let seed = FIRST; seed <= LAST; seed++)
     await start(NEW, "killed");
     const held = await repeat(w, unanswered);
     const roaming = [...held, ...contested(unanswered)];
-    const narrow = (all) => inAnySpace(roaming, beside(unanswered)(all));
+    const narrow = (all) =>
+      inAnySpace(roaming, beside(unanswered)(unlessUnborn(unanswered, all)));
     agree(
       "killed",
-      await settle(w, await unlessHeld(w, expected, heldByOld), narrow),
+      await settle(
+        w,
+        await unlessHeld(w, withFollowed(unanswered, expected), heldByOld),
+        narrow,
+      ),
     );
     const kept = await snapshot(w);
     for (const id of held)

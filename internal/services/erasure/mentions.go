@@ -163,7 +163,9 @@ func survey(v *space.View, position uint64, gone *targets) (found relatives) {
 	children, due := map[lens.Address][]lens.Address{}, []lens.Address(nil)
 	for child, its := range parents {
 		for _, parent := range its {
-			if children[parent] = append(children[parent], child); gone.records[parent] && len(children[parent]) == 1 {
+			children[parent] = append(children[parent], child)
+			// A space that was converted from release 0.1 can have an erased seat that its list lacks.
+			if len(children[parent]) == 1 && (gone.records[parent] || seatOf(v, parent).Erased) {
 				due = append(due, parent)
 			}
 		}
