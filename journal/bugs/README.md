@@ -1857,3 +1857,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore makes an amendment new again](a-restore-makes-an-amendment-new-again.md)
 - [The download of a part lacked children](download-of-a-part-lacks-children.md)
 - [The twin stories expected a typed figure of release 0.1](twins-expect-a-typed-figure-of-release-01.md)
+- [A late child of an erased job kept its values, after an upgrade from release 0.1](late-child-keeps-its-values-after-an-upgrade-from-01.md)
+- [The check of upgrades expected both releases to answer a new request alike](upgrade-check-expects-the-same-answers-to-new-requests.md)

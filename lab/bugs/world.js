@@ -63,6 +63,8 @@ export class World {
   }
 
   async serve(binary = BIN, ...more) {
+    // A story that has timed out may still be playing, and nothing would stop another node.
+    if (this.isStopped) throw new Error("the story has ended");
     const flags = ["--port", 0, "--shards", 2, "--json", "--watch=false", ...more];
     if (this.key) flags.push("--auth-key", `${this.key}.pub`);
     const complaints = fs.openSync(join(this.dir, "dev.log"), "a");
@@ -242,6 +244,7 @@ export class World {
 
   async stop() {
     if (!worlds.delete(this)) return;
+    this.isStopped = true;
     await Promise.all(this.devices.map((device) => device.db.close()));
     this.node.kill();
     await this.ended;

@@ -1,7 +1,7 @@
 // The ways in which a story's edits may come late, or come again.
 import fs from "node:fs";
 import { join } from "node:path";
-import { OldUser, SdkUser } from "./users.js";
+import { IncrementingUser, OldUser } from "./users.js";
 
 /** A built checkout of release 0.1, without which the upgrade is not played. */
 const OLD = process.env.SHAPESHIFT_OLD;
@@ -34,8 +34,7 @@ async function upgrade(w, all, isOn) {
   const halfOf = (play, half) => play.editsOf(play.story.order[0]).filter((_, i) => i % 2 === half);
   await each(all, async (play) => {
     const [first, ...others] = play.story.order;
-    play.hasOldEdits = isOn;
-    await play.start(isOn ? OldUser : SdkUser);
+    await play.start(isOn ? OldUser : IncrementingUser);
     for (const step of play.story.before)
       await play.take([step]).then(() => play.sync([play.users[step.user], ...play.users]));
     await play.take([...halfOf(play, 0), ...others.flatMap((user) => play.editsOf(user))]);
@@ -53,8 +52,7 @@ async function upgrade(w, all, isOn) {
     await w.serve();
   }
   await each(all, async (play) => {
-    if (isOn) play.users = await each(play.users, (user) => user.upgraded());
-    else await each(play.users, (user) => user.relaunch());
+    play.users = await each(play.users, (user) => user.upgraded());
     await play.users[play.story.order[0]].sync();
     await play.take(halfOf(play, 1));
     await play.sync(play.story.order.map((i) => play.users[i]));

@@ -10,7 +10,6 @@ import { JOBS } from "./stories.js";
  * @property {string[]} rejected The grounds of the edits that devices list as rejected.
  * @property {import("./play.js").Play["deeds"]} deeds
  * @property {Pick<End, "records" | "conflicts">[]} around
- * @property {boolean} hasOldEdits Whether release 0.1 made some of its edits.
  * @property {string} kind Of its schema.
  * @property {any[]} logs Of the story's spaces. They are evidence, which the law does not read.
  */
@@ -75,10 +74,6 @@ function isAboutRemovedItem({ deeds }, conflict) {
   return kind === "delete" && fields.every((field) => field === "items") && isGone;
 }
 
-/** Reports whether a conflict offers a typed figure of the sum. Release 0.1 typed none, since each of its writes to a sum was an increment. */
-const isAboutTypedFigure = ({ kind, fields, lost, won }) =>
-  kind === "overwrite" && show(fields) === show(["used"]) && lost.position === won.position;
-
 /** Yields the differences between two states that no new conflict tells of. */
 function* untold(before, after, counts) {
   for (const job of JOBS) {
@@ -110,8 +105,7 @@ export function breachesOf([plain, disturbed]) {
     );
     const named = told.flatMap(fieldsOf);
     const isTold = told.length > 0 && fieldsOf(conflict).every((field) => named.includes(field));
-    const isExcused = disturbed.hasOldEdits && isAboutTypedFigure(conflict);
-    if (!isTold && !isExcused && !isAboutRemovedItem(plain, conflict))
+    if (!isTold && !isAboutRemovedItem(plain, conflict))
       breaches.push(`${lost.subject} is not told of ${show(conflict)}`);
   }
   return breaches;

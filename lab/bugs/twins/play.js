@@ -15,8 +15,6 @@ export class Play {
   deeds = [];
   /** The jobs before a disturbance in which nobody edits, and after it. */
   around = [];
-  /** Whether some of its edits were made by release 0.1. */
-  hasOldEdits = false;
 
   /** @param {import("./stories.js").Story} story */
   constructor(world, story) {
@@ -138,7 +136,6 @@ export class Play {
       rejected,
       deeds: this.deeds,
       around: this.around,
-      hasOldEdits: this.hasOldEdits,
       kind: this.world.kind,
       logs: await Promise.all(
         this.spaces.map((space) => this.world.http("log?bases=true", undefined, { space })),

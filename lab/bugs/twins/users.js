@@ -76,6 +76,32 @@ export class SdkUser {
   }
 }
 
+/** A user of this release's SDK who only increments the sum, as every write to one did in release 0.1. */
+export class IncrementingUser extends SdkUser {
+  /** @param {App} app */
+  static async start(world, app) {
+    return Object.assign(new IncrementingUser(), await SdkUser.start(world, app));
+  }
+
+  async save(space, op) {
+    if (op.op !== "update" || op.collection !== "jobs") return super.save(space, op);
+    let added = 0;
+    const change = (draft) => {
+      const { used } = draft;
+      op.change(draft);
+      [added, draft.used] = [draft.used - used, used];
+    };
+    await super.save(space, { ...op, change });
+    if (added) await this.db.space(space).jobs.increment(op.shown.id, "used", added);
+  }
+
+  /** Returns the same user, who now types figures. */
+  async upgraded() {
+    await this.relaunch();
+    return Object.assign(new SdkUser(), this);
+  }
+}
+
 /** A user of the SDK of release 0.1, whose built checkout is `world.release`. */
 export class OldUser extends SdkUser {
   /** @param {App} app */
