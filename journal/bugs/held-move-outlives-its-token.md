@@ -1,9 +1,16 @@
-# A move that is held after a restore can be made although its token has been revoked
+# A held move was made after its token had been revoked
 
-**Who found it.** An independent test of restores, by a model, by reading alone. Release 0.4 does not hold moves, so it is new.
+**Who found it.** An independent test of the holds after a restore, by a model, from reading. No release has it.
 
-**How it showed.** It has not been played, and has no script. After a restore, [a move that returns before its record is held](restore-rejects-an-acknowledged-move.md). If its token is then revoked, the move is still made, however much later the record arrives.
+**How it showed.** A queued move returned before the create of its record, and was held. The operator revoked its user's tokens. When the record came back, it was moved all the same, to a space with other readers.
 
-**The cause** is read in the code. The token's right to write to the move's spaces is checked before the move is held. The release, in `internal/shard/routing/held.go`, grants `CanMove`, and `CanWrite` for those spaces, on the strength of that earlier check.
+**Cause.** A held move is released under the rights that its token had when it was held, and nothing asked about revocations.
 
-**It is open.** No fix has been tried or designed. The same reading found no other way to write beyond a token, past a cut-off or past a rule.
+**Fix.** The node that releases a held edit asks whether its subject's tokens have been revoked since it was held. If so it moves nothing, and the edit is rejected as `forbidden` and kept, so an admin can still apply it.
+The token's own date is not kept, and is not needed: it was valid at the hold, so any later cutoff covers it.
+
+Other held edits are still released, as the guide to rules says. They were delivered under a valid token, as applied ones were, and a revocation is most often for a lost tablet whose work is wanted.
+
+**Test.** `TestAHeldMoveIsNotMadeOnceItsTokenHasBeenRevoked` in `internal/ops/backup`.
+
+**Cost.** An honest move of a user whose tokens are revoked needs a retry. The withdrawal of a signing key is not noticed, since the edit does not name its key.

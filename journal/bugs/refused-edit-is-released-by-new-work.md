@@ -12,4 +12,8 @@
 
 **Test.** `TestRefusedOfflineWorkIsNotReleasedByNewWork` in `internal/ops/backup`.
 
-**Cost.** If somebody changes the job between a technician's return and her dispatcher's, her pending work needs a retry, as in release 0.4. New work on a record that the rule reads, but that is neither the edit's nor its parent, is not noticed.
+**Cost.** If somebody changes the job between a technician's return and her dispatcher's, her pending work needs a retry, as in release 0.4.
+
+**Second fix.** New work on any other record went unnoticed. A job was closed offline while a photo lacked the caption that a rule demands, somebody added the caption after the restore, and the next return closed the job.
+The leader now notes each record that the rules and the guards read for such an edit, and looks for new work in those too before it applies it. `TestRefusedOfflineWorkIsNotReleasedByNewWorkOnAChild` shows it.
+A child that has been erased or has left the space is no longer there to be read, so its going still lets the edit pass.

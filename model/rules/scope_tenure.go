@@ -30,7 +30,7 @@ type Leases map[uint64]Lease
 // The keys of the leases for a token that holds all of a space, while the rules have scopes and before they have had any.
 const WholeSpace, BeforeScopes uint64 = 0, 2
 
-// BeforeLeases is the key of the lease for whatever a release that gave none has sent her. It has the position at which that ended.
+// BeforeLeases is the key of a lease which says that she came under a release that gave none. It has the position at which that ended.
 const BeforeLeases uint64 = 4
 
 // LeaseKeys returns those of the token's labels.
@@ -85,8 +85,6 @@ type Tenures interface {
 	Leases() Leases
 	// Met returns the first position after the space met her, and a time by which it had. Both are 0 if the space cannot know when she came.
 	Met() (position, time uint64)
-	// Untraced returns 0, or a position through which she may have been sent any record with no trace, whose work on that is still expected.
-	Untraced() uint64
 	// TimeOf returns when the server applied an op to a record, or an earlier time.
 	TimeOf(record lens.Key, op *lens.Stamp) uint64
 }
@@ -175,8 +173,16 @@ func (p *past) precedes(lease Lease, e *schema.Entry) bool {
 func (g *Guard) hasHeld(key lens.Key) bool {
 	p := past{leases: g.Tenures.Leases()}
 	p.met, p.metBy = g.Tenures.Met()
-	return g.Record(key).CreatedAt() <= g.Tenures.Untraced() || g.hasHeldAll(&p, key) || g.hasHeldUnder(&p, formerScopes{Scopes: g.scopes}, key) ||
+	return g.hasWorkedOn(&p, key) || g.hasHeldAll(&p, key) || g.hasHeldUnder(&p, formerScopes{Scopes: g.scopes}, key) ||
 		slices.ContainsFunc(g.scopes.formers(), func(f formerScopes) bool { return g.hasHeldUnder(&p, f, key) })
+}
+
+// hasWorkedOn reports whether she changed a record under a release that gave no leases, which is the only trace of her tokens of then.
+func (g *Guard) hasWorkedOn(p *past, key lens.Key) bool {
+	before, cameBefore := p.leases[BeforeLeases]
+	return cameBefore && slices.ContainsFunc(g.History.Past(key).Steps, func(step PastStep) bool {
+		return step.Subject == g.Subject && step.Position <= before.Position && len(step.Cells) > 0
+	})
 }
 
 // hasHeldAll reports whether a record is older than the end of a token for the whole space. Whoever came before there were scopes had one.
@@ -249,4 +255,10 @@ func (g *Guard) keepsParent(step *lens.Step) bool {
 		return false
 	}
 	return !slices.ContainsFunc(g.cells, func(c lens.Cell) bool { return relinks(c.Set) }) && g.mayChange(step.Key)
+}
+
+// Relabels reports whether an op writes to a field that has a say in who reads its record.
+func (s *Scopes) Relabels(op *lens.Op) bool {
+	tb := s.tables[op.Table]
+	return tb != nil && slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return tb.isLabelling(w.Slot) })
 }

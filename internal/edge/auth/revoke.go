@@ -65,6 +65,12 @@ func (all Cutoffs) of(g *Grant) (cutoff int64, ok bool) {
 	return cutoff, ok
 }
 
+// RevokedSince reports whether the tokens that a subject could use at some moment have been revoked since.
+func (r *Revocations) RevokedSince(subject string, moment time.Time) bool {
+	all := r.All()
+	return max(all[subject], all[everybody]) >= moment.Unix()
+}
+
 // HasToken is false on a node that has no auth.
 func (g *Grant) HasToken() bool { return g.revocations != nil }
 

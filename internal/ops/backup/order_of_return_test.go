@@ -19,7 +19,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -40,6 +39,9 @@ rules:
     former_holders: {by: inspector, for: 168h, cut_off: fax}
 `
 )
+
+// contractor is the one user who holds only a part of each space.
+const contractor = "dee"
 
 var crews = []string{north, south, east}
 
@@ -77,6 +79,9 @@ func (f *firm) tabletOf(name string) *client.Client {
 			spaces = []string{space}
 		}
 		token := f.key.sign(auth.Grant{Subject: name, Read: spaces, Write: spaces})
+		if name == contractor {
+			token = f.key.sign(auth.Grant{Subject: name, WritePart: spaces})
+		}
 		c := must.Get(client.Open(client.Config{
 			Network: session.Network{URLs: f.URLs, Token: func(context.Context) (string, error) { return token, nil }},
 			Bundle:  must.Get(migration.Catalog(migrations)).Bundle(1), Storage: f.storages[name], Spaces: spaces, Offline: true,
@@ -349,10 +354,7 @@ func TestRefusedOfflineWorkIsNotReleasedByNewWork(t *testing.T) {
 			fresh := f.restored(t, "office1", "office3")
 			fresh.mustDo("office3", "", fields{"fax": "permit"})
 			wake(fresh)
-			fresh.eventually("the edit is no longer held", func() bool {
-				kept := must.Get(fresh.Rejections(fresh.ctx, north, "")).Rejections[0]
-				return kept.Reapplied != 0 || !lens.IsHold(kept.Code, kept.Reason)
-			})
+			fresh.awaitVerdict()
 			if _, values := fresh.job(); strings.Contains(values, "refused") {
 				t.Errorf("the job has %s", values)
 			}

@@ -122,7 +122,7 @@ func (w *work) newGuarding() guarding {
 	if g.isBound = auth.IsGuarded(claims, w.sentTo(), w.tx.Name()); g.isBound && w.book.Scopes != nil {
 		m := w.openMarks()
 		g.guard = &rules.Guard{
-			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: m.Cells, Children: m.ChildIDs, History: history{w}, Tenures: tenures{w},
+			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: w.readToJudge, Children: m.ChildIDs, History: history{w}, Tenures: tenures{w},
 			Conflicts: func(key lens.Key) []lens.Conflict { return m.Record(key.Table, key.ID).Public().Clone().Conflicts },
 		}
 	}

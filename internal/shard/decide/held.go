@@ -235,13 +235,19 @@ func Farewell(tx *lead.Tx, seats []lens.Key) (o Ordering) {
 	for _, key := range seats {
 		o.hasUnblocked, hasLeft[key] = makeDue(tx, key, noMoreTries+departureTries) || o.hasUnblocked, true
 	}
+	o.hasUnblocked = makeNamersDue(tx, hasLeft, noMoreTries+departureTries) || o.hasUnblocked
+	return o
+}
+
+// makeNamersDue is makeDue for the edits that await any return, and name any of some records.
+func makeNamersDue(tx *lead.Tx, records map[lens.Key]bool, tried uint64) (areAny bool) {
 	for _, position := range waitersOf(tx, resolve.AnyReturn) {
-		if kept := KeptAt(tx.View, position); kept != nil && kept.namesAny(hasLeft) {
-			setWait(tx, position, noMoreTries+departureTries, lens.Key{})
-			o.hasUnblocked = true
+		if kept := KeptAt(tx.View, position); kept != nil && kept.namesAny(records) {
+			setWait(tx, position, tried, lens.Key{})
+			areAny = true
 		}
 	}
-	return o
+	return areAny
 }
 
 func (k *Kept) namesAny(records map[lens.Key]bool) bool {
@@ -293,6 +299,22 @@ func (w *work) noteCreates() {
 			w.withdraw(*op)
 		}
 	}
+	w.noteHandovers()
+}
+
+// noteHandovers wakes the held edits that name a record which the edit just applied may have given to somebody else. A restore may have
+// lost the assignment on which they rest, and an office that makes that again does not say that it has returned.
+func (w *work) noteHandovers() {
+	if w.book.Scopes == nil || !w.holdsAny() {
+		return
+	}
+	relabelled := map[lens.Key]bool{}
+	for i := range w.edit.Ops {
+		if op := &w.edit.Ops[i]; !op.Create && w.book.Scopes.Relabels(op) {
+			relabelled[op.Key] = true
+		}
+	}
+	w.hasUnblocked = len(relabelled) > 0 && makeNamersDue(w.tx, relabelled, 0) || w.hasUnblocked
 }
 
 // noteConflicts wakes the held settlements of the records on which the edit just applied has opened conflicts.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -23,9 +22,6 @@ import (
 const (
 	// leaseTime is how far a lease reaches, and leaseMargin how long before its end a download renews it. So a subject costs a write a day.
 	leaseTime, leaseMargin = 25 * time.Hour, time.Hour
-	// untracedTime is for how long work is taken on trust that may have been done under leases which an upgrade or a restore has left none of.
-	// It counts from the subject's first return after an upgrade, and from a restore.
-	untracedTime = 7 * 24 * time.Hour
 	// maxFormerLeases is how many leases a subject keeps besides those of its latest token.
 	maxFormerLeases = 1024
 	// leaseRow and a subject are the key of its leases among the standings. No subject begins so, since that is not text.
@@ -84,7 +80,7 @@ func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (boo
 func openLeases(tx *lead.Tx, subject string, wasMet bool, now time.Time) (_ rules.Leases, areNew bool) {
 	leases, hasRow := findLeases(tx.View, subject)
 	if !hasRow && wasMet {
-		leases[rules.BeforeLeases] = rules.Lease{Position: tx.Head(), Until: uint64(now.Add(untracedTime).UnixMilli())}
+		leases[rules.BeforeLeases] = rules.Lease{Position: tx.Head(), Until: uint64(now.UnixMilli())}
 	}
 	return leases, !hasRow
 }
@@ -137,15 +133,6 @@ type tenures struct{ *work }
 func (t tenures) Leases() rules.Leases {
 	leases, _ := findLeases(t.tx.View, t.request.Subject)
 	return leases
-}
-
-func (t tenures) Untraced() uint64 {
-	if t.isFromLostHistory() && t.now < t.tx.Epoch()+uint64(untracedTime.Milliseconds()) { // an epoch is named by its time
-		return math.MaxUint64
-	} else if lease := t.Leases()[rules.BeforeLeases]; t.now < lease.Until {
-		return lease.Position
-	}
-	return 0
 }
 
 func (t tenures) isFromLostHistory() bool { return len(t.tx.Epochs()) > 1 && t.restsOnLostHistory() }

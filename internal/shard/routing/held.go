@@ -227,11 +227,11 @@ func (c *Client) releaseSome(ctx context.Context, q keptQuestion) (last uint64, 
 	if err != nil || len(due) == 0 {
 		return 0, err
 	}
-	by, t := due[0].Caller, c.Translator()
-	if n := slices.IndexFunc(due, func(k *decide.Kept) bool { return k.Caller != by }); n > 0 {
+	by, isRevoked, t := due[0].Caller, c.isRevoked(due[0]), c.Translator()
+	if n := slices.IndexFunc(due, func(k *decide.Kept) bool { return k.Caller != by || c.isRevoked(k) != isRevoked }); n > 0 {
 		due = due[:n]
 	}
-	s := Submission{Subject: by.Subject, Author: by.Author, Caller: t.Catalog().Head(), Claims: by.Claims, Admin: by.Admin}
+	s := Submission{Subject: by.Subject, Author: by.Author, Caller: t.Catalog().Head(), Claims: by.Claims, Admin: by.Admin, hasLostToken: isRevoked}
 	// A move is held only if its token could write to the whole of its spaces, and it moves between no others.
 	s.CanMove = func(string) bool { return true }
 	s.CanWrite = func(name string) bool {
@@ -248,4 +248,9 @@ func (c *Client) releaseSome(ctx context.Context, q keptQuestion) (last uint64, 
 	}
 	outcomes, err := c.Submit(ctx, s)
 	return due[min(len(outcomes), len(s.Runs)-1)].Position, err
+}
+
+// isRevoked reports whether the token of a held edit has been revoked since it was held.
+func (c *Client) isRevoked(k *decide.Kept) bool {
+	return c.RevokedSince != nil && c.RevokedSince(k.Subject, time.UnixMilli(int64(k.Time)))
 }

@@ -152,6 +152,9 @@ func (k *carrier) orderFor(run *Run, op *lens.Op, found string) moveOrder {
 
 // mayMove returns nil if the token may write to the whole of each of some spaces.
 func (k *carrier) mayMove(spaces ...string) *lens.Error {
+	if k.hasLostToken {
+		return &lens.Error{Code: lens.Forbidden, Reason: "the token that asked for the move was revoked while that was held"}
+	}
 	for _, name := range spaces {
 		if k.CanMove == nil || !k.CanMove(name) {
 			return &lens.Error{Code: lens.Forbidden, Reason: "a move needs a token that may write to the whole of both spaces, and this does not allow " + name}

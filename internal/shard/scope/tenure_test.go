@@ -102,21 +102,19 @@ func TestANewcomerHasNotHeldWhatOnlyFormerScopesGave(t *testing.T) {
 	expect(t, "refused", cleo.isTrespassing(`update jobs j-ana {"notes": "Done"}`), true)
 }
 
-const overAWeek = int64(8 * 24 * time.Hour)
-
-func TestWorkFromBeforeLeasesIsTakenOnTrustForAWeek(t *testing.T) {
+func TestWorkFromBeforeLeasesNeedsSomeTraceOfHer(t *testing.T) {
 	r, _, _ := twoJobs(t)
 	r.Do(depot, func(tx *lead.Tx) { decide.Meet(tx, "cleo", tx.Head()) }) // as release 0.4 did
-	r.dispatch(`create jobs red {"crew": "red"}`, `create jobs blue {"crew": "blue"}`)
+	r.dispatch(`create jobs begun {"crew": "red"}`, `create jobs red {"crew": "red"}`, `create jobs blue {"crew": "blue"}`)
+	r.send(decide.Caller{Subject: "cleo", Author: "old"}, 1, r.ops(1, r.head(), `update jobs begun {"notes": "Begun"}`))
 	r.publish(byAssignee)
 	cleo := r.device("cleo", map[string]any{"crews": []any{"blue"}})
 	cleo.Cursor = r.head()
-	expect(t, "her former crew's job", cleo.isTrespassing(`update jobs red {"notes": "Done"}`), false)
+	expect(t, "a job on which she has worked", cleo.isTrespassing(`update jobs begun {"notes": "Done"}`), false)
+	expect(t, "another of that crew's", cleo.isTrespassing(`update jobs red {"notes": "Done"}`), true)
 	r.dispatch(`create jobs later {"crew": "red"}`)
 	cleo.sync()
 	expect(t, "one from after her return", cleo.isTrespassing(`update jobs later {"notes": "Done"}`), true)
-	r.ahead.Add(overAWeek)
-	expect(t, "the first, a week later", cleo.isTrespassing(`update jobs red {"notes": "Again"}`), true)
 	expect(t, "one that her token had under the former scopes", cleo.isTrespassing(`update jobs blue {"notes": "Done"}`), false)
 }
 
@@ -148,10 +146,8 @@ func TestARestoreThatHasForgottenHerStillTakesHerWork(t *testing.T) {
 		ops := r.ops(1, seen, `update jobs `+id+` {"notes": "Done"}`)
 		return r.send(decide.Caller{Subject: "cleo", Author: cleo.Author, Claims: cleo.claims}, 1, ops)[0].Code != ""
 	}
-	expect(t, "a job that she may have had", isRefused("j-bo"), false)
-	r.ahead.Add(overAWeek)
-	expect(t, "her own, a week later", isRefused("j"), false)
-	expect(t, "another's, a week later", isRefused("j-ana"), true)
+	expect(t, "her own", isRefused("j"), false)
+	expect(t, "one that nothing shows her to have had", isRefused("j-bo"), true)
 }
 
 func TestAnEditToAChildIsHeldWhileItsParentIsUnclear(t *testing.T) {
