@@ -50,6 +50,16 @@ func (c *Client) isNamedAlready(e *Edit, hash string) bool {
 	})
 }
 
+func (c *Client) cursorsOfParts() map[string]lens.Cursor {
+	cursors := map[string]lens.Cursor{}
+	for name, s := range c.spaces {
+		if s.isScope && !s.isHidden() {
+			cursors[name] = s.cursor()
+		}
+	}
+	return cursors
+}
+
 // borrowAll leaves each upload with its file, or settled, or refused, unless no node answers.
 func (c *Client) borrowAll(ctx context.Context, lacking []Upload) {
 	if unanswered := slices.DeleteFunc(lacking, func(u Upload) bool { return c.borrow(ctx, &u) }); len(unanswered) > 0 {
@@ -64,6 +74,7 @@ func (c *Client) borrow(ctx context.Context, u *Upload) bool {
 	refusal := ErrNotArrived
 	for _, s := range c.lenders(u.Space) {
 		d := s.startDownload(ctx, u.file())
+		d.seen = u.Seen[s.name]
 		err := d.resume()
 		if err == nil && s.name != u.Space {
 			return c.keepBorrowed(d, u.key())

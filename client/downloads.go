@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
@@ -17,7 +18,9 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client/upload"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // ErrNotArrived says that the space does not have a file, or not yet. It may still be on a colleague's device.
@@ -116,7 +119,9 @@ type fileDownload struct {
 	// caller is the user who has opened the file.
 	caller caller
 	file   schema.FileRef
-	http   *http.Client
+	// seen is zero unless the file is to be passed on from a part: see [Upload.Seen].
+	seen lens.Cursor
+	http *http.Client
 
 	received int64
 	sum      hash.Hash
@@ -174,6 +179,10 @@ func (d *fileDownload) request(node string) (isFinal bool, _ error) {
 	request, err := d.caller.newRequest(ctx, http.MethodGet, node+"/v1/spaces/"+url.PathEscape(d.space.name)+"/files/"+d.file.Hash, nil)
 	if err != nil {
 		return true, err
+	}
+	if d.seen.Position != 0 {
+		seen, _ := json.Marshal(d.seen) // it holds only whole numbers
+		request.Header.Set(wire.SeenHeader, string(seen))
 	}
 	wanted := http.StatusOK
 	if d.received > 0 {

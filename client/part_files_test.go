@@ -3,7 +3,10 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"io"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
@@ -25,5 +28,121 @@ func TestADeviceWithAPartOpensTheFilesOfItsOwnJobsAlone(t *testing.T) {
 	d.hasFile(hers, refs["ana"], contents["ana"])
 	if _, err := hers.OpenFile(d.ctx, refs["bo"]); !errors.Is(err, client.ErrNotArrived) {
 		t.Errorf("a colleague's file gives %v", err)
+	}
+}
+
+// A yard has Ana's job, with a drawing that she has never opened.
+type yard struct {
+	*depot
+	office, ana *client.Client
+	all, hers   *client.Space
+	drawing     string
+	content     []byte
+}
+
+func newYard(t *testing.T) *yard {
+	t.Parallel()
+	y := &yard{depot: depotWith(t, "{version: 1, scopes: [{collection: jobs, match: [{record: tech, token: auth.sub}]}]}"), content: photo(1, 5000)}
+	y.office, y.all = y.user("office", crewA)
+	y.drawing = must.Get(y.office.AddFile(bytes.NewReader(y.content), "image/jpeg"))
+	must.Get(y.all.Create(jobs, "first", fields{"tech": "ana", "recall": y.drawing}))
+	y.syncsOnce(y.office)
+	y.ana, y.hers = y.technician("ana")
+	return y
+}
+
+func (y *yard) technician(name string) (*client.Client, *client.Space) {
+	c, s := y.open(y.configFor(auth.Grant{Subject: name, WritePart: []string{crewA}, Write: []string{crewB}}, client.NewMemory(), crewA))
+	y.syncsOnce(c)
+	return c, s
+}
+
+func (y *yard) reassign() {
+	must.Get(y.all.Update(jobs, "first", fields{"tech": "cy"}))
+	y.syncsOnce(y.office)
+}
+
+// deliver syncs a device, and returns once each of its uploads has been made or refused.
+func (y *yard) deliver(c *client.Client) (refused int) {
+	c.Connect()
+	defer c.Disconnect()
+	must.Do(y.T, c.Sync(y.ctx))
+	for changed := c.Changed(); slices.ContainsFunc(c.Uploads(), func(u client.Upload) bool { return u.Refusal == nil }); changed = c.Changed() {
+		select {
+		case <-changed:
+		case <-time.After(100 * time.Millisecond):
+		case <-y.ctx.Done():
+			y.Fatalf("the uploads are %+v", c.Uploads())
+		}
+	}
+	return len(c.Uploads())
+}
+
+// fetches reports whether a new device of a technician's can fetch the drawing.
+func (y *yard) fetches(name string) bool {
+	_, s := y.technician(name)
+	file, err := s.OpenFile(y.ctx, y.drawing)
+	if errors.Is(err, client.ErrNotArrived) {
+		return false
+	}
+	must.Do(y.T, err)
+	defer file.Close()
+	return bytes.Equal(must.Get(io.ReadAll(file)), y.content)
+}
+
+func TestAReferenceGivesNoFileUntilItsWriterHasProvedIt(t *testing.T) {
+	y := newYard(t)
+	y.reassign()
+	y.syncsOnce(y.ana)
+	must.Get(y.hers.Create(jobs, "kept", fields{"tech": "ana", "recall": y.drawing}))
+	must.Get(y.hers.Create(jobs, "passed on", fields{"tech": "bo", "recall": y.drawing}))
+	must.Get(y.ana.Space(crewB).Create(jobs, "report", fields{"recall": y.drawing}))
+	if refused := y.deliver(y.ana); refused != 2 || y.fetches("ana") || y.fetches("bo") || !y.fetches("cy") {
+		t.Fatalf("with a kept reference, %d uploads are refused, and the file goes to Ana: %v, Bo: %v", refused, y.fetches("ana"), y.fetches("bo"))
+	}
+
+	must.Get(y.all.Update(jobs, "passed on", fields{"recall": nil}))
+	must.Get(y.all.Update(jobs, "passed on", fields{"recall": y.drawing}))
+	if y.syncsOnce(y.office); !y.fetches("bo") || y.fetches("ana") {
+		t.Error("the office's own reference must give the file to Bo alone")
+	}
+
+	dee, his := y.technician("dee")
+	must.Get(his.Create(jobs, "same sheet", fields{"tech": "dee", "recall": must.Get(dee.AddFile(bytes.NewReader(y.content), "image/jpeg"))}))
+	if y.deliver(dee) > 0 || !y.fetches("dee") {
+		t.Error("somebody who has the same bytes does not get them back")
+	}
+}
+
+func TestAReferenceThatSheCopiedWhileSheHeldItsJobGetsItsFile(t *testing.T) {
+	for name, leave := range map[string]func(*yard){
+		"the job stays":         func(*yard) {},
+		"the job is reassigned": (*yard).reassign,
+		"its file is replaced": func(y *yard) {
+			must.Get(y.all.Update(jobs, "first", fields{"recall": nil}))
+			y.syncsOnce(y.office)
+		},
+		"the job moves away": func(y *yard) {
+			office, all := y.user("dispatcher", crewA, "north:archive")
+			must.Get(all.QueueMove(jobs, "first", "north:archive", nil))
+			y.syncsOnce(office)
+		},
+	} {
+		t.Run(name+", in her space", func(t *testing.T) {
+			y := newYard(t)
+			must.Get(y.hers.Create(jobs, "follow-up", fields{"tech": "bo", "recall": y.drawing}))
+			if leave(y); y.deliver(y.ana) > 0 || !y.fetches("bo") {
+				t.Errorf("Bo lacks the file, and her uploads are %+v", y.ana.Uploads())
+			}
+		})
+		t.Run(name+", in another", func(t *testing.T) {
+			y := newYard(t)
+			must.Get(y.ana.Space(crewB).Create(jobs, "report", fields{"recall": y.drawing}))
+			if leave(y); y.deliver(y.ana) > 0 {
+				t.Fatalf("her uploads are %+v", y.ana.Uploads())
+			}
+			reader, _ := y.user("reader", crewB)
+			y.hasFile(reader.Space(crewB), y.drawing, y.content)
+		})
 	}
 }

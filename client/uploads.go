@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/client/upload"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -35,6 +36,8 @@ type Upload struct {
 	NamedBy []uint64 `json:"namedBy,omitempty"`
 	// Repeats says that their records named the file already, so it may be a colleague's to upload.
 	Repeats bool `json:"repeats,omitempty"`
+	// Seen has, for each space of which the device held a part, its cursor at the first of them. The file's record may leave that part.
+	Seen map[string]lens.Cursor `json:"seen,omitempty"`
 	// Refusal is nil unless the last try was refused.
 	Refusal error `json:"-"`
 
@@ -102,6 +105,8 @@ func (c *Client) uploadFor(e *Edit, file schema.FileRef) *Upload {
 	u := Upload{Space: e.Space, Ref: file.String(), User: e.notes.User, Edit: e.id, Time: e.edit.Time, Repeats: true}
 	if known := c.uploads[u.key()]; known != nil {
 		u = *known
+	} else {
+		u.Seen = c.cursorsOfParts()
 	}
 	u.NamedBy = append(slices.Clone(u.NamedBy), e.id)
 	return &u

@@ -1,7 +1,7 @@
-# Why a kept reference still fetches its file
+# How a part proves its right to a file
 
-Two bugs are open. A writer with a part can [name a file in a record of her own, and so fetch it](bugs/part-fetches-any-file-by-its-hash.md), after its job has left her. And a reference that she copied offline to another space never gets its file there, if the job has left her meanwhile.
-This page is from reading the code. Nothing was built or measured.
+Two bugs were open. A writer with a part could [name a file in a record of her own, and so fetch it](bugs/part-fetches-any-file-by-its-hash.md), after its job has left her. And a reference that she copied offline to another space never got its file there, if the job has left her meanwhile.
+The options were reasoned, and only the last design was built.
 
 ## The two pull against each other
 
@@ -20,10 +20,25 @@ What can be closed is the case of somebody who never held a record with the file
 | Refuse only if another's record names the file, and she never held it | Two technicians who attach the same data sheet would each have uploaded it, and the second would lose it with her cache |
 | Let former holders fetch for as long as they may write | It mends the copy, and reopens the bug that the check of files closed |
 
-## The design that we would build
+## The design
 
-1. An upload by a token with a part always sends its bytes, and the space notes that this subject has proved them. The SDK's question whether a space has a file then needs a request of its own.
-2. The guard looks at each reference that an edit brings into a record. If no record that she held at her cursor names it, the space notes it as unproved, for that record.
-3. The search for a part's file passes over an unproved reference, whoever asks, until its writer has proved the bytes.
+1. **A doubt.** If a guarded edit brings a record the hash of a file that the space has, the leader notes that, with the subject and the edit's cursor. The search for a part's file passes over such a record, whoever asks, so two users cannot pass a reference between them.
+2. **A proof** ends all of a subject's doubts about a file. Both clients already make an upload for each reference that they write, so that step gives it. A device with the bytes sends them, and they are only hashed. One without asks for the file.
+3. **A cursor.** That request is allowed if one of her records named the file when she wrote the reference. In the same space the doubt has that cursor, so the apps of 0.4 need nothing. For another space, the device keeps its cursors with the upload, and sends one.
 
-It needs a gate, a new kind of row that moves with its record, and a search in each guarded edit that brings a file. What was stored before would count as proved.
+The first plan had the guard search her part at each such edit. That would hold the space while it read, so the search waits until she asks, runs on a view, and is charged to her.
+The second kept her claims with the doubt, so that a colleague's fetch could settle it. That proved needless, since her own device always comes first.
+We first meant to ask for bytes only from a subject with a doubt. But an edit that is held is applied long after its upload, and its doubt could then never end.
+
+A new photo is not doubted, since its edit comes before the space has a row for it. So a reference that is written before anybody has offered the file is believed.
+
+## What it costs
+
+A row for each file that a part uploads, in the commit that it had already. A duplicate that she may not fetch is sent again. A fetch that rests on a cursor scans the space's pages for the hash, once if it succeeds.
+In a space with scopes, each reference that an edit adds costs one or two reads of rows. None of this was measured.
+
+## What is left
+
+- A changed app can claim an older cursor, and so fetch what its user could have fetched then. No server can tell that from the honest copy.
+- Doubts do not follow a record to another space, and an edit that follows its record is not doubted. Her device uploads to the space to which it sent the edit, so the proof would be made there, and that space may collect the file before anybody asks. A doubt that could never end would withhold honest photos, which we judged the worse. The design to try is to have the chore that copies a file copy its proofs too.
+- The SDK of 0.4 gives no cursor, so its copy to another space still fails, and says so.

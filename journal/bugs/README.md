@@ -1859,3 +1859,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The twin stories expected a typed figure of release 0.1](twins-expect-a-typed-figure-of-release-01.md)
 - [A late child of an erased job kept its values, after an upgrade from release 0.1](late-child-keeps-its-values-after-an-upgrade-from-01.md)
 - [The check of upgrades expected both releases to answer a new request alike](upgrade-check-expects-the-same-answers-to-new-requests.md)
+- [For a week, a token with a part could change any record](any-record-could-be-changed-for-a-week.md)
+- [A kept reference fetched its file, and a copied one never got it](kept-reference-fetches-its-file.md)

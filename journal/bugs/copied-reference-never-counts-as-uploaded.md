@@ -14,3 +14,5 @@ To have the server admit a fetch of no bytes would have mended the apps of 0.4 t
 **Test.** [part-files.test.ts](../../js/client/test/part-files.test.ts).
 
 **Cost.** One more request for each try of such an upload. If the space does lack the file, that request counts towards the quotas as any begun upload does. An app with the SDK of 0.4 still lists the failed upload, until it calls `discard`.
+
+**Replaced.** An upload no longer says "stored" to a part that may not fetch the file. The device now [says what it had](kept-reference-fetches-its-file.md) when it asks, which mends the apps of 0.4 too.

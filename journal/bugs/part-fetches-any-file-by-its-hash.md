@@ -8,7 +8,7 @@
 
 **Fix.** For a token with a part, the space's leader looks for the hash in that part, by its index, and then in the collections with `lookup`. To have the request name its record would be cheaper, but the apps of 0.4 do not. It waits for node protocol 22.
 
-**This is not the whole fix.** A writer can still name the file in a record of her own. To refuse that, the leader must know that she has neither read the file nor sent its bytes, and an upload of bytes that a space has already sends none.
+**That was not the whole fix,** and [a second](kept-reference-fetches-its-file.md) followed. A writer could still name the file in a record of her own. To refuse that, the leader must know that she has neither read the file nor sent its bytes, and an upload of bytes that a space has already sends none.
 
 **Test.** `TestAPartGetsOnlyTheFilesOfWhatItMayRead` in `internal/edge/files`.
 
@@ -17,5 +17,5 @@
 **Review.** A model that had not written the fix put a file in 17 places on a real node: a field, an array, a map, an object, lists at two depths, JSON, a text, a child, `match: all`, looked-up records and both sides of a conflict.
 A part got all of its own and neither a hidden one nor a colleague's, also after a restart and with a tiny `--scope-bytes`. Beside 100,000 records with `lookup`, the file of the last took 1.2 s and a held one 44 ms, on a very busy machine.
 It found two things that release 0.4 did right, both about a reference that is copied offline from a job that then leaves her. [One is mended](copied-reference-never-counts-as-uploaded.md).
-The other is open: if the copy is to another space, the edit is confirmed and the file never gets there. Its bytes stay in the first space, and the app is told that the upload has failed, so the fix was kept.
+The other was open until the second fix: if the copy is to another space, the edit is confirmed and the file never gets there. Its bytes stay in the first space, and the app is told that the upload has failed, so the fix was kept.
 To serve a device that says that it is only passing the file on would serve any that says so. The kept reference was shown too, and no small fix for it was found.

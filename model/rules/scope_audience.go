@@ -2,7 +2,6 @@ package rules
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -105,18 +104,4 @@ func (a *Audience) MayLookUp(key lens.Key, read func(lens.Key) *lens.Record) boo
 	line := a.scopes.lineageOf(key, read)
 	_, scopes := a.scopes.scopesOf(line)
 	return slices.ContainsFunc(scopes, func(sc *scope) bool { return sc.LookUp }) || a.shares(a.scopes.labelsOf(line))
-}
-
-// NamesFile reports whether a record has a file's hash in what a subject with the token would be sent of it.
-func (a *Audience) NamesFile(record *lens.Record, subject, hash string) bool {
-	names := func(set lens.Set) bool { return !a.hidesSet(set) && strings.Contains(string(set.Value), hash) }
-	for i := range record.Cells {
-		if slices.ContainsFunc(slices.Collect(record.Cells[i].All), names) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(record.Conflicts, func(c lens.Conflict) bool {
-		isOwn := c.Lost.Subject == subject || c.Won.Subject == subject
-		return isOwn && !a.HidesConflict(&c) && slices.ContainsFunc(slices.Concat(c.Lost.Sets, c.Won.Sets), names)
-	})
 }

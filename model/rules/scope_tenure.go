@@ -170,9 +170,26 @@ func (p *past) precedes(lease Lease, e *schema.Entry) bool {
 	return p.metBy < uint64(e.Time)
 }
 
-func (g *Guard) hasHeld(key lens.Key) bool {
+// leaseUnder returns her lease on a label for as long as some scopes were in force. present are the labels that those give her token.
+func (p *past) leaseUnder(s formerScopes, l Label, present []Label) Lease {
+	lease := p.leaseOf(s.leaseKey(l), slices.Contains(present, l), s.next != nil)
+	if s.next == nil {
+		return lease
+	} else if !p.precedes(lease, s.next) {
+		return Lease{}
+	}
+	lease.Until = min(lease.Until, uint64(s.next.Time))
+	return lease
+}
+
+func (g *Guard) past() past {
 	p := past{leases: g.Tenures.Leases()}
 	p.met, p.metBy = g.Tenures.Met()
+	return p
+}
+
+func (g *Guard) hasHeld(key lens.Key) bool {
+	p := g.past()
 	return g.hasWorkedOn(&p, key) || g.hasHeldAll(&p, key) || g.hasHeldUnder(&p, formerScopes{Scopes: g.scopes}, key) ||
 		slices.ContainsFunc(g.scopes.formers(), func(f formerScopes) bool { return g.hasHeldUnder(&p, f, key) })
 }
@@ -185,14 +202,20 @@ func (g *Guard) hasWorkedOn(p *past, key lens.Key) bool {
 	})
 }
 
-// hasHeldAll reports whether a record is older than the end of a token for the whole space. Whoever came before there were scopes had one.
+// hasHeldAll reports whether a record is older than the end of a token for the whole space.
 func (g *Guard) hasHeldAll(p *past, key lens.Key) bool {
+	until := g.wholeUntil(p)
+	return until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key))) < until
+}
+
+// wholeUntil returns that end, or 0. Whoever came before there were scopes had such a token.
+func (g *Guard) wholeUntil(p *past) uint64 {
 	until, entries := p.leases[WholeSpace].Until, g.scopes.t.Catalog().Entries()
 	first := uint64(entries[slices.IndexFunc(entries, func(e schema.Entry) bool { return e.Rules.HasScopes() })].Time)
 	if _, isNoted := p.leases[BeforeScopes]; isNoted || p.met != 0 && p.metBy < first {
 		until = max(until, first)
 	}
-	return until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key))) < until
+	return until
 }
 
 // hasHeldUnder goes back through the labels that some scopes give a record, for as long as its history has them.
@@ -205,12 +228,7 @@ func (g *Guard) hasHeldUnder(p *past, s formerScopes, key lens.Key) bool {
 		}
 		relabelled, began := g.lastRelabelling(s.Scopes, line)
 		wasHers := func(l Label) bool {
-			lease := p.leaseOf(s.leaseKey(l), slices.Contains(present, l), s.next != nil)
-			if s.next != nil {
-				if lease.Until = min(lease.Until, uint64(s.next.Time)); !p.precedes(lease, s.next) {
-					return false
-				}
-			}
+			lease := p.leaseUnder(s, l, present)
 			return lease.Until != 0 && lease.Position < end && g.Tenures.TimeOf(relabelled, &began) < lease.Until
 		}
 		if slices.ContainsFunc(s.labelsOf(line), wasHers) {

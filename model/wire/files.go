@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"encoding/json"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // Files travel on a WebSocket of their own, which spec/protocol.md describes. Each message is a line of
@@ -25,6 +27,8 @@ type FileRequest struct {
 	Space  string `json:"space,omitempty"`
 	At     int64  `json:"at,omitempty"`
 	Length int    `json:"length,omitempty"`
+	// Seen, beside Get, is how far a device with a part had read the space when its user copied the file's reference.
+	Seen lens.Cursor `json:"seen,omitzero"`
 }
 
 // A FileAnswer has a code and a detail if the request failed. They are those of the HTTP API's problems.

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -96,7 +98,11 @@ func (s *Server) uploadFile(c *call) error {
 }
 
 func (s *Server) file(c *call) error {
-	content, _, err := s.Files.OpenFor(c.ctx, c.grant, c.tab.Account, c.r.PathValue("space"), c.r.PathValue("hash"))
+	var seen lens.Cursor
+	if text := c.r.Header.Get(wire.SeenHeader); text != "" && json.Unmarshal([]byte(text), &seen) != nil {
+		return model.BadRequest.With("%s must be a JSON object with an epoch and a position", wire.SeenHeader)
+	}
+	content, _, err := s.Files.OpenFor(c.ctx, c.grant, c.tab.Account, c.r.PathValue("space"), c.r.PathValue("hash"), seen)
 	if err != nil {
 		return err
 	}

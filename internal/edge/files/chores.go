@@ -97,14 +97,14 @@ func (s *Service) copy(ctx context.Context, to string, from *rows.File, payer st
 		return err
 	}
 	defer source.Close()
-	row, _, err := s.claim(ctx, claim{Space: to, Hash: from.Hash, Size: uint64(size), Payer: payer})
+	answer, err := s.claim(ctx, claim{Space: to, Hash: from.Hash, Size: uint64(size), Payer: payer})
 	if err == nil {
-		err = s.PutStored(ctx, &row, source, size)
+		err = s.PutStored(ctx, &answer.Row, source, size)
 	}
 	if err != nil {
 		return err
 	}
-	return s.markStored(ctx, to, &row)
+	return s.markStored(ctx, to, &answer.Row, "")
 }
 
 func (s *Service) emptyTrash(ctx context.Context, shard uint32, name string, ofStrays bool) error {

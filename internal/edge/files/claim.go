@@ -26,15 +26,19 @@ type claim struct {
 }
 
 type claimed struct {
-	Row     rows.File
-	IsNew   bool
-	Problem *model.Problem
+	Row   rows.File
+	IsNew bool
+	// IsProved says that the subject has proved the file before.
+	IsProved bool `json:",omitempty"`
+	Problem  *model.Problem
 }
 
 // A receipt says that the store has the bytes of a generation. Nobody is told so before the row says it.
 type receipt struct {
 	Space, Hash string
 	Generation  uint64
+	// Prover is empty, or a subject with a part who has sent the bytes or may fetch them.
+	Prover string `json:",omitempty"`
 }
 
 var (
@@ -42,12 +46,12 @@ var (
 	storedMethod = lead.Method[receipt, bool]{Name: "store a file"}
 )
 
-func (s *Service) claim(ctx context.Context, c claim) (row rows.File, isNew bool, _ error) {
+func (s *Service) claim(ctx context.Context, c claim) (claimed, error) {
 	answer, err := call(ctx, s, c.Space, claimMethod, c)
 	if err == nil && answer.Problem != nil {
 		err = problemOf(answer.Problem)
 	}
-	return answer.Row, answer.IsNew, err
+	return answer, err
 }
 
 // problemOf gives back its status to a problem that has travelled as JSON.
@@ -100,7 +104,7 @@ func (s *Service) tryClaim(ctx context.Context, shard uint32, c claim, revive bo
 			answer.Problem = model.QuotaExceeded.With("today's uploads would pass --quota-subject-files, %d bytes", s.Quotas.Subject)
 		default:
 			rows.Put(tx, row)
-			answer.Row, answer.IsNew = row, before.Generation == 0
+			answer.Row, answer.IsNew, answer.IsProved = row, before.Generation == 0, rows.IsProved(tx.View, c.Hash, c.Subject)
 		}
 		return nil
 	})
@@ -112,8 +116,8 @@ func (s *Service) tryClaim(ctx context.Context, shard uint32, c claim, revive bo
 
 // markStored notes in a file's row that the store has its bytes, so that a backup can tell their loss from an unfinished upload.
 // If the row has gone meanwhile, it deletes them.
-func (s *Service) markStored(ctx context.Context, name string, row *rows.File) error {
-	isCurrent, err := call(ctx, s, name, storedMethod, receipt{name, row.Hash, row.Generation})
+func (s *Service) markStored(ctx context.Context, name string, row *rows.File, prover string) error {
+	isCurrent, err := call(ctx, s, name, storedMethod, receipt{name, row.Hash, row.Generation, prover})
 	if err == nil && !isCurrent {
 		return s.dropped(ctx, row)
 	}
@@ -126,6 +130,9 @@ func (s *Service) decideStored(ctx context.Context, shard uint32, r receipt) (is
 		if isCurrent = row.Generation == r.Generation; isCurrent && !row.Stored {
 			row.Stored = true
 			rows.Put(tx, row)
+		}
+		if isCurrent && r.Prover != "" {
+			rows.Prove(tx, r.Hash, r.Prover)
 		}
 		return nil
 	})

@@ -124,6 +124,7 @@ func New(config Config) *Service {
 	}
 	claimMethod.Handle(s.Leader, s.decideClaim)
 	storedMethod.Handle(s.Leader, s.decideStored)
+	proofMethod.Handle(s.Leader, s.decideProof)
 	doomMethod.Handle(s.Leader, s.takeSentence)
 	namesMethod.Handle(s.Leader, s.names)
 	repeatMethod.Handle(s.Leader, s.takeRepeat)
@@ -259,10 +260,17 @@ func (s *Service) PutStored(ctx context.Context, row *rows.File, r io.Reader, si
 	if err := cmp.Or(s.needStore(), s.CheckOwner(ctx)); err != nil {
 		return err
 	}
+	return s.checkHash(row, r, size, func(checked io.Reader) error {
+		return s.Store.Put(ctx, folderOf(row)+"/"+wholeName, checked, size, row.Hash)
+	})
+}
+
+// checkHash has a function read some bytes, and fails unless they are those of a row.
+func (s *Service) checkHash(row *rows.File, r io.Reader, size int64, read func(io.Reader) error) error {
 	checked := filestore.NewChecker(r, row.Hash, size)
 	err := checked.CheckIfEmpty()
 	if err == nil {
-		err = s.Store.Put(ctx, folderOf(row)+"/"+wholeName, checked, size, row.Hash)
+		err = read(checked)
 	}
 	if checked.Wrong() {
 		s.events.WithLabelValues("wrong_hash").Inc()

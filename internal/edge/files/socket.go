@@ -240,7 +240,7 @@ func (c *socket) get(ctx context.Context, request wire.FileRequest, reply *bytes
 	}
 	if d.ReadSeekCloser == nil || d.space != request.Space || d.hash != request.Get || d.at != request.At || d.at == 0 {
 		c.endDownload()
-		if d.ReadSeekCloser, d.size, err = c.OpenFor(ctx, c.grant, c.account, request.Space, request.Get); err != nil {
+		if d.ReadSeekCloser, d.size, err = c.OpenFor(ctx, c.grant, c.account, request.Space, request.Get, request.Seen); err != nil {
 			return err
 		}
 		if d.space, d.hash, d.at = request.Space, request.Get, request.At; 0 < d.at && d.at < d.size {

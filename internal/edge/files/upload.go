@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -41,6 +42,9 @@ type Upload struct {
 	// those that it has sent for this size.
 	owner, prefix string
 	isFirst       bool // it has made the file's row
+	// prover is the subject, if it holds a part of the space. isOnlyProof says that the store has the file, so the bytes are only checked.
+	prover      string
+	isOnlyProof bool
 
 	mu        sync.Mutex
 	parts     []part // they cover the first saved bytes, and may overlap
@@ -72,21 +76,32 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 	if err != nil {
 		return nil, err
 	}
-	row, isNew, err := s.claim(ctx, claim{name, file.Hash, uint64(file.Size), cmp.Or(grant.Subject, rows.Nobody), grant.Payer()})
+	claimed, err := s.claim(ctx, claim{name, file.Hash, uint64(file.Size), cmp.Or(grant.Subject, rows.Nobody), grant.Payer()})
 	if done(); err != nil {
 		return nil, err
 	}
 	uploader := sha256.Sum256([]byte(grant.Subject))
 	u := &Upload{
-		service: s, ctx: context.WithoutCancel(ctx), space: name, file: file, row: row,
-		owner: fmt.Sprintf("%x-", uploader[:16]), isFirst: isNew, tab: budget.Tab{Account: account},
+		service: s, ctx: context.WithoutCancel(ctx), space: name, file: file, row: claimed.Row,
+		owner: fmt.Sprintf("%x-", uploader[:16]), isFirst: claimed.IsNew, tab: budget.Tab{Account: account},
 	}
 	u.prefix = fmt.Sprintf("%s%d-", u.owner, file.Size)
-	if !isNew {
-		err = u.resume(ctx)
+	if grant.ReadsPart(name) {
+		u.prover = grant.Subject
+	}
+	// If a part were told that the space has a file, anybody with its reference could pass for somebody with its bytes.
+	needsProof := func() bool {
+		if claimed.IsProved || !s.isBound(grant, name) {
+			return false
+		}
+		answer, _ := s.mayFetch(ctx, grant, account, question{name, file.Hash}, lens.Cursor{}) // in doubt, the bytes are asked for
+		return !answer.May
+	}
+	if !claimed.IsNew {
+		err = u.resume(ctx, needsProof)
 	}
 	if err == nil && u.stored {
-		err = s.markStored(ctx, name, &row)
+		err = s.markStored(ctx, name, &u.row, u.prover)
 	} else if err == nil && u.saved == file.Size {
 		err = u.finish()
 	}
@@ -102,7 +117,7 @@ func (s *Service) dropped(ctx context.Context, row *rows.File) error {
 }
 
 // resume finds how far the upload has got.
-func (u *Upload) resume(ctx context.Context) error {
+func (u *Upload) resume(ctx context.Context, needsProof func() bool) error {
 	ctx, cancel := withStoreTimeout(ctx, 0)
 	defer cancel()
 	names, err := u.service.Store.List(ctx, folderOf(&u.row))
@@ -110,7 +125,8 @@ func (u *Upload) resume(ctx context.Context) error {
 		return u.service.failed(err)
 	}
 	u.tab.Account.Spend(time.Duration(len(names)) * budget.Frame(0))
-	if slices.Contains(names, wholeName) {
+	isWhole := slices.Contains(names, wholeName)
+	if u.isOnlyProof = isWhole && needsProof(); isWhole && !u.isOnlyProof {
 		return cmp.Or(u.service.failed(u.removeParts(ctx, names)), u.checkStored(ctx)) // a node may have died before it removed them
 	}
 	if u.parts, err = u.tidy(ctx, names); len(u.parts) > 0 {
@@ -273,7 +289,14 @@ func (u *Upload) finish() error {
 		return err
 	}
 	saved := &partReader{ctx: ctx, upload: u, parts: u.parts}
-	err = s.PutStored(ctx, &u.row, io.MultiReader(saved, bytes.NewReader(u.held)), u.file.Size)
+	if whole := io.MultiReader(saved, bytes.NewReader(u.held)); u.isOnlyProof {
+		err = s.checkHash(&u.row, whole, u.file.Size, func(checked io.Reader) error {
+			_, err := io.Copy(io.Discard, checked)
+			return err
+		})
+	} else {
+		err = s.PutStored(ctx, &u.row, whole, u.file.Size)
+	}
 	saved.close()
 	done()
 	u.held = nil
@@ -288,7 +311,7 @@ func (u *Upload) finish() error {
 	if err != nil {
 		return err
 	}
-	if err := s.markStored(ctx, u.space, &u.row); err != nil {
+	if err := s.markStored(ctx, u.space, &u.row, u.prover); err != nil {
 		return err
 	}
 	u.stored = true

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 )
 
 // history is a work as the [rules.History] of its space.
 type history struct{ *work }
 
-func (h history) Past(key lens.Key) rules.Past {
-	record := h.marks.Record(key.Table, key.ID)
+func (h history) Past(key lens.Key) rules.Past { return pastOf(h.marks.Record(key.Table, key.ID)) }
+
+func pastOf(record *resolve.Record) rules.Past {
 	if record == nil {
 		return rules.Past{}
 	}

@@ -142,11 +142,15 @@ func (t tenures) Met() (position, time uint64) {
 	if t.isGuest() || t.isFromLostHistory() {
 		return 0, 0
 	}
-	position, time = cmp.Or(t.standing.met, t.position()), t.now
-	for change := range t.tx.Log(max(position-1, t.tx.Floor())) {
+	return metAt(t.tx.View, cmp.Or(t.standing.met, t.position()), t.now)
+}
+
+// metAt returns a position with a time by which the log had reached it.
+func metAt(v *space.View, position, now uint64) (_, time uint64) {
+	for change := range v.Log(max(position-1, v.Floor())) {
 		return position, change.Time
 	}
-	return position, time
+	return position, now
 }
 
 func (t tenures) TimeOf(key lens.Key, op *lens.Stamp) uint64 {

@@ -3,6 +3,7 @@ package move
 import (
 	"encoding/binary"
 	"iter"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -87,6 +88,13 @@ func DepartedBytes(v *space.View) iter.Seq[string] {
 			}
 		}
 	}
+}
+
+// DepartedKey returns the key of the record in one of those.
+func DepartedKey(stored string) lens.Key {
+	var t Traveller
+	t.read(new(wire.NewReader(strings.Clone(stored))))
+	return t.Key
 }
 
 // DepartedRecords ranges over the records in all such copies.

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -170,7 +171,7 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 		}
 		return s.news(replica, name, after)
 	case queryFile:
-		q := FileQuestion{in.Text(), in.Text(), in.Text(), in.Text(), value.Raw(in.Text())}
+		q := FileQuestion{in.Text(), in.Text(), in.Text(), in.Text(), value.Raw(in.Text()), lens.Cursor{Epoch: in.Uint(), Position: in.Uint()}}
 		if in.End() != nil || q.Claims.Check() != nil {
 			return nil, wire.ErrMalformed
 		}

@@ -1,9 +1,13 @@
 package query
 
 import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -12,12 +16,27 @@ import (
 type FileQuestion struct {
 	Space, Hash, Subject, Payer string
 	Claims                      value.Raw
+	// Seen is zero, or how far the device had read the space when its user copied the file's reference.
+	Seen lens.Cursor
 }
 
-// Query encodes the question for a shard's leader. The answer is one bool.
+// A FileAnswer says whether she may. IsProof says that the space should note that, since a reference of hers rests on it.
+type FileAnswer struct{ May, IsProof bool }
+
+// DecodeFileAnswer reads what a leader has answered.
+func DecodeFileAnswer(encoded []byte) FileAnswer {
+	r := wire.NewReader(wire.Freeze(encoded))
+	return FileAnswer{r.Bool(), r.Bool()}
+}
+
+// maxFileCursors is at how many cursors a file is looked for in what a user has had.
+const maxFileCursors = 16
+
+// Query encodes the question for a shard's leader.
 func (q *FileQuestion) Query() []byte {
 	b := wire.AppendString(wire.AppendString([]byte{queryFile}, q.Space), q.Hash)
-	return wire.AppendString(wire.AppendString(wire.AppendString(b, q.Subject), q.Payer), q.Claims)
+	b = wire.AppendString(wire.AppendString(wire.AppendString(b, q.Subject), q.Payer), q.Claims)
+	return wire.AppendUint(wire.AppendUint(b, q.Seen.Epoch), q.Seen.Position)
 }
 
 func (s *Server) searchPart(replica *space.Replica, q *FileQuestion) (encoded []byte, _ error) {
@@ -25,11 +44,31 @@ func (s *Server) searchPart(replica *space.Replica, q *FileQuestion) (encoded []
 		search := x.SearchFor(q.Claims, q.Subject, q.Hash)
 		return func() error {
 			return s.charging(v.Reader, q.Payer, 0, func() int {
-				_, isDefault := files.InCatalog(v.Translator().Catalog())[q.Hash]
-				encoded = wire.AppendBool(nil, isDefault || search.Finds(v))
+				answer := q.answer(v, search)
+				encoded = wire.AppendBool(wire.AppendBool(nil, answer.May), answer.IsProof)
 				return len(encoded)
 			})
 		}
 	})
 	return encoded, err
+}
+
+func (q *FileQuestion) answer(v *space.View, search *scope.FileSearch) FileAnswer {
+	doubts := files.ReadDoubts(v, q.Hash)
+	var cursors []lens.Cursor // of her edits that have copied the reference
+	if q.Seen.Position != 0 {
+		cursors = append(cursors, q.Seen)
+	}
+	for _, d := range doubts {
+		if d.Subject == q.Subject && len(cursors) < maxFileCursors && !slices.Contains(cursors, d.Seen) {
+			cursors = append(cursors, d.Seen)
+		}
+	}
+	if len(cursors) > 0 && files.IsProved(v, q.Hash, q.Subject) {
+		return FileAnswer{May: true}
+	}
+	_, isDefault := files.InCatalog(v.Translator().Catalog())[q.Hash]
+	isDoubted := doubts.Records()
+	may := isDefault || search.Finds(v, isDoubted) || len(cursors) > 0 && decide.CouldFetch(v, search.Audience(), q.Subject, q.Hash, cursors, isDoubted)
+	return FileAnswer{May: may, IsProof: may && len(cursors) > 0}
 }

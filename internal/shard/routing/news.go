@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // News asks a space's leader, which has the index of its scopes, for which devices the log after a position has something.
@@ -20,11 +19,13 @@ func (c *Client) News(ctx context.Context, name string, after uint64) (news quer
 }
 
 // MayFetch asks that leader whether a token with a part may read a record that names a file.
-func (c *Client) MayFetch(ctx context.Context, q *query.FileQuestion) (may bool, err error) {
+func (c *Client) MayFetch(ctx context.Context, q *query.FileQuestion) (answer query.FileAnswer, err error) {
 	err = c.atHome(ctx, q.Space, func(shard uint32) error {
 		encoded, err := c.node.Download(ctx, shard, q.Query(), true)
-		may = new(wire.NewReader(wire.Freeze(encoded))).Bool()
+		if err == nil {
+			answer = query.DecodeFileAnswer(encoded)
+		}
 		return err
 	})
-	return may && err == nil, err
+	return answer, err
 }

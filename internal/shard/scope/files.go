@@ -43,11 +43,19 @@ func (x *Index) SearchFor(claims value.Raw, subject, hash string) *FileSearch {
 	return s
 }
 
+// Audience returns that of the token.
+func (s *FileSearch) Audience() *rules.Audience { return s.audience }
+
 // Finds ends a search. Only if the part does not name the file does it read the records that anybody may look up.
-func (s *FileSearch) Finds(v *space.View) bool {
+// It passes over the records whose references are doubted.
+func (s *FileSearch) Finds(v *space.View, isDoubted map[lens.Key]bool) bool {
 	names := func(key lens.Key) bool {
 		record := v.WithConflicts(key)
-		return record != nil && s.audience.NamesFile(record, s.subject, s.hash)
+		if record == nil || isDoubted[key] {
+			return false
+		}
+		shown := lens.Record{Cells: record.Cells, Conflicts: slices.DeleteFunc(slices.Clone(record.Conflicts), func(c lens.Conflict) bool { return isDoubted[c.Below] })}
+		return s.audience.NamesFile(&shown, s.subject, s.hash)
 	}
 	if slices.ContainsFunc(s.likely, names) {
 		return true

@@ -8,14 +8,16 @@ import { launch, scratchDir } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 const MEDIA = join(import.meta.dirname, "media");
-const DEPOT = "north:depot";
+const [DEPOT, REPORTS] = ["north:depot", "north:reports"];
+const refusal = { cause: { code: "not_arrived" } };
 /** A job's title names its holder. */
 const RULES = `version: 1
 scopes:
   - { collection: jobs, match: [{ record: title, token: auth.sub }] }
 `;
 
-test("a copied reference needs no upload if the space has the file, though she may no longer fetch it", async () => {
+/** Ana is offline, and has a job with a drawing that she has never opened. */
+async function start() {
   const [key, rules] = ["key", "rules.yaml"].map((name) => join(scratchDir(), name));
   await shapeshift("token", "keygen", key);
   const cluster = await startCluster("--migrations", MEDIA, "--auth-key", key);
@@ -26,8 +28,9 @@ test("a copied reference needs no upload if the space has the file, though she m
   const admin = await tokenOf("root", "--admin");
   await shapeshift("rules", "publish", rules, "--url", cluster.url, "--token", admin);
   const device = async (user: string, grant: string) => {
-    const token = await tokenOf(user, grant, DEPOT);
-    return launch(1, { schema: generate(1, MEDIA), url: cluster.url, spaces: [DEPOT], token });
+    const token = await tokenOf(user, grant, DEPOT, "--write", REPORTS);
+    const spaces = [DEPOT, REPORTS];
+    return launch(1, { schema: generate(1, MEDIA), url: cluster.url, spaces, token });
   };
 
   const office = await device("office", "--write");
@@ -37,12 +40,37 @@ test("a copied reference needs no upload if the space has the file, though she m
   const ana = await device("ana", "--write-part");
   await ana.db.synced();
   ana.db.disconnect();
-  await ana.jobs.create({ title: "bo", photo: drawing });
-  await office.jobs.update("first", { title: "cy" });
-  await office.db.synced();
-  ana.db.connect();
+  const reassign = async () => {
+    await office.jobs.update("first", { title: "cy" });
+    await office.db.synced();
+    ana.db.connect();
+  };
+  return { office, ana, drawing, reassign };
+}
+
+test("a reference that she copied to another space gets its file, though its job has left her since", async () => {
+  const { office, ana, drawing, reassign } = await start();
+  await ana.db.space(REPORTS).jobs.create({ title: "report", photo: drawing });
+  await reassign();
   await ana.db.files.uploaded();
-  const refusal = { cause: { code: "not_arrived" } };
+  await office.db.files.discard(drawing);
+  expect(await (await office.db.files.get(drawing, { space: REPORTS })).text()).toBe("The drawing");
+});
+
+test("a reference that she has kept after its job left her gets no file", async () => {
+  const { ana, drawing, reassign } = await start();
+  await reassign();
+  await ana.db.synced();
+  await ana.jobs.create({ title: "ana", photo: drawing });
+  await expect(ana.db.files.uploaded()).rejects.toMatchObject(refusal);
+  await expect(ana.db.files.get(drawing, { timeoutMs: 0 })).rejects.toMatchObject(refusal);
+});
+
+test("a copied reference needs no upload if the space has the file, though she may no longer fetch it", async () => {
+  const { ana, drawing, reassign } = await start();
+  await ana.jobs.create({ title: "bo", photo: drawing });
+  await reassign();
+  await ana.db.files.uploaded();
   await expect(ana.db.files.get(drawing, { timeoutMs: 0 })).rejects.toMatchObject(refusal);
 
   await ana.jobs.create({ title: "bo", photo: `sha256:${"1".repeat(64)}:10:image/jpeg` });

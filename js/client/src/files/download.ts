@@ -1,7 +1,8 @@
 // Fetching files. Downloads take turns on one connection, a few round trips each, so a large file does not
 // hold up a small one.
 
-import { FILES, READERS } from "../store/layout.js";
+import { FILES, UPLOADS } from "../store/layout.js";
+import { isOwn } from "../store/queue.js";
 import { PART_BYTES, type Copies, type File } from "./copies.js";
 import { Failure, Pipe } from "./pipe.js";
 import type { Host } from "./types.js";
@@ -30,7 +31,7 @@ export class Downloads {
   /** Returns the first of the spaces that has a file. It asks them all at once. */
   async locate({ hash }: File, spaces: readonly string[]): Promise<string> {
     let failure = new Failure("not_arrived", "the file has not reached the server");
-    const answers = spaces.map((space) => this.pipe.ask({ get: hash, space }));
+    const answers = spaces.map((space) => this.pipe.ask(this.requestFor(hash, space)));
     for (const [i, answer] of answers.entries()) {
       const refusal = await answer.then(
         () => undefined,
@@ -43,18 +44,14 @@ export class Downloads {
     throw failure;
   }
 
-  /**
-   * Reports whether a space of which the device holds a part has a file that `locate` cannot see there, since no record of the part names it.
-   * Only the start of an upload tells, and that needs no bytes.
-   */
-  async isWithheld({ ref }: File, space: string): Promise<boolean> {
-    if (!this.host.store.rows.get(READERS, space)?.isScope) return false;
-    try {
-      return !!(await this.pipe.ask({ put: ref, space })).stored;
-    } catch (error) {
-      if (error instanceof Failure && error.passing) this.pipe.fail(error);
-      throw error;
-    }
+  /** If the user has copied a file's reference, a request for it says what she had then, since its record may have left her part. */
+  private requestFor(hash: string, space: string): object {
+    const { store, credentials } = this.host;
+    const [upload] = [...store.rows.all(UPLOADS).values()].filter(
+      (upload) =>
+        upload.seen?.[space] && upload.ref.includes(hash) && isOwn(upload, credentials.user),
+    );
+    return { get: hash, space, seen: upload?.seen![space] };
   }
 
   /** Returns the id of the copy to download into, which may have been begun before. */
@@ -75,11 +72,12 @@ export class Downloads {
       let [at, start] = [have, have - (have % PART_BYTES)];
       const newPart = () => new Uint8Array(Math.min(PART_BYTES, file.size - start));
       let part = newPart();
+      const request = this.requestFor(file.hash, space);
       if (at > start) part.set((await copies.read(id, start)).subarray(0, at - start));
       try {
         await pipe.pump(
           [at, file.size],
-          async (at, length) => [{ get: file.hash, space, at, length }],
+          async (at, length) => [{ ...request, at, length }],
           async ({ data }) => {
             part.set(data, at - start);
             if (at + data.length === start + part.length) {

@@ -38,7 +38,6 @@ export class FileService implements Files {
       onProgress,
       sleep: (ms) => this.sleep(ms),
       borrow: (file, lacking) => this.borrow(file, lacking),
-      isWithheld: (file, space) => this.fetching.isWithheld(file, space),
     });
     this.update();
   }

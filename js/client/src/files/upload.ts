@@ -47,8 +47,6 @@ export interface Neighbours {
   sleep(ms: number): Promise<void>;
   /** Downloads a file that a space lacks from one that has it. It returns nothing if there is no need. */
   borrow(file: File, lacking: string): Promise<string | undefined>;
-  /** Reports whether a space has a file that the user may not download from it. */
-  isWithheld(file: File, space: string): Promise<boolean>;
 }
 
 export class Uploads {
@@ -215,9 +213,8 @@ export class Uploads {
     const { restores } = device(this.host.store.rows);
     const erasures = this.host.store.rows.get(COUNTERS, "erasures");
     // One user may save a form that another began. And an edit may only repeat a reference, or bring one over from another space.
-    const unlessNeedless = async (error: Failure) => {
-      if (error.code !== "not_arrived" || !(repeats || (await neighbours.isWithheld(file, space))))
-        throw error;
+    const unlessNeedless = (error: Failure) => {
+      if (error.code !== "not_arrived" || !repeats) throw error;
     };
     const id =
       copies.whole(file, true) ?? (await neighbours.borrow(file, space).catch(unlessNeedless));

@@ -1,0 +1,65 @@
+package decide
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// noteFiles comes just before an edit is applied. It doubts the references that a token with a part brings into records: see [files.Doubt].
+// An edit that has followed its record from another space is not doubted, since its device uploads to that space, and can prove nothing here.
+func (w *work) noteFiles(e *edit, effects []lens.Effect) {
+	if w.book.Scopes == nil {
+		return
+	}
+	guard := w.guarding.guard
+	if guard != nil && w.sentTo() == w.tx.Name() {
+		for step := range lens.Steps(w.edit.Ops, effects, w.stamp) {
+			for _, hash := range guard.FilesOf(step) {
+				w.doubtFile(e, guard, step, hash)
+			}
+		}
+	}
+	for i := 0; i < len(w.edit.Ops) && (guard == nil || w.sentTo() == w.tx.Name()); i++ {
+		for _, write := range w.edit.Ops[i].Writes {
+			w.vouchForFiles(w.edit.Ops[i].Key, &write, guard == nil)
+		}
+	}
+}
+
+// doubtFile doubts one file of a step, unless that has only kept it or carried it from a record which is beyond doubt.
+func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash string) {
+	w.reply.Work += budget.Ops(1)
+	if files.Read(w.tx.View, hash).Generation == 0 || files.IsProved(w.tx.View, hash, w.request.Subject) {
+		return
+	} else if w.config.MayDoubtFiles != nil && !w.config.MayDoubtFiles() {
+		return
+	}
+	sources := append([]lens.Key{step.Key}, guard.Taken()...)
+	isDoubted := files.ReadDoubts(w.tx.View, hash, sources...).Records()
+	isKnown := func(key lens.Key) bool { return !isDoubted[key] && guard.HadFile(key, hash) }
+	mayBeTyped := step.Op != nil && len(step.Op.Writes) > 0 || strings.Contains(e.body, hash)
+	if (mayBeTyped || len(isDoubted) > 0) && !slices.ContainsFunc(sources, isKnown) {
+		doubt := files.Doubt{Record: step.Key, Subject: w.request.Subject, Seen: w.edit.Ops[0].Seen.Cursor}
+		doubt.Put(w.tx, hash)
+	}
+}
+
+// vouchForFiles ends a record's doubts about the references that a write adds to it, if its writer may fetch any file or has proved those.
+func (w *work) vouchForFiles(record lens.Key, write *lens.Write, mayFetchAll bool) {
+	hashes := schema.HashesOfRefs(string(write.Value))
+	var had files.Mentions
+	if len(hashes) > 0 && write.Base != "" {
+		had = files.Mentions{}.Add(string(write.Base.Apply(write.Value)))
+	}
+	for _, hash := range hashes {
+		if _, isKept := had[hash]; !isKept && (mayFetchAll || files.IsProved(w.tx.View, hash, w.request.Subject)) {
+			files.EndDoubts(w.tx, hash, record)
+		}
+	}
+}
