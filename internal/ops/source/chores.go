@@ -97,7 +97,7 @@ func (r *session) checkTables(ctx context.Context) error {
 		return errColumnsChanged
 	}
 	for i, t := range r.tables {
-		t.unreferenced, t.restorable = tables[i].unreferenced, tables[i].restorable
+		t.cascades, t.restorable = tables[i].cascades, tables[i].restorable
 	}
 	return nil
 }

@@ -189,7 +189,12 @@ func (c *comparison) compareRecords(ctx context.Context, t *table, records []sho
 		case hasNoRow && c.endsACopy && !isWaiting && c.isNewToWriteBack(t):
 			c.lines = append(c.lines, t.lackOfRow(k))
 		case !t.writesBack() || !c.differs(t, row, s):
-		case c.keepsAll || c.endsACopy && !isWaiting && c.mayHaveOldLosses():
+		case c.keepsAll:
+			c.lines = append(c.lines, t.lossOf(k, row))
+		case c.endsACopy && !isWaiting && c.mayHaveOldLosses():
+			if err := c.noteFalls(ctx, t, row, s); err != nil {
+				return err
+			}
 			c.lines = append(c.lines, t.lossOf(k, row))
 		case t.shape.List != nil:
 			c.leads.add(k, lead{Space: c.name, Parent: s.place})

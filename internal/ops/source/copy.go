@@ -21,13 +21,25 @@ import (
 type mark struct {
 	Files       string `json:"files"`
 	Publication string `json:"publication"`
+	// Labels is a hash of those of its enums.
+	Labels uint64 `json:"labels,omitempty"`
+}
+
+func (t *table) mark() mark {
+	m := mark{Files: t.files, Publication: t.publication}
+	for _, c := range t.used {
+		if c.labels != "" {
+			m.Labels = xxh3.HashStringSeed(c.labels, m.Labels)
+		}
+	}
+	return m
 }
 
 // marks has them by collection.
 func (m mapping) marks() map[string]mark {
 	marks := map[string]mark{}
 	for _, t := range m {
-		marks[t.shape.Name] = mark{t.files, t.publication}
+		marks[t.shape.Name] = t.mark()
 	}
 	return marks
 }
@@ -104,7 +116,7 @@ func (r *session) copyTables(ctx context.Context) error {
 		return err
 	}
 	r.state.Signature, r.state.Marks, r.state.WrittenBack, r.state.IsCopied = r.tables.signature(), r.tables.marks(), r.tables.writtenBack(), true
-	r.state.Confirmed, r.state.Place, r.found = c.point, place{}, nil
+	r.state.Confirmed, r.state.Place, r.state.Copied, r.found = c.point, place{}, c.snapshot, nil
 	return r.saveNow(ctx)
 }
 
@@ -155,8 +167,10 @@ func errTruncated(t *table, how string) error {
 // present files, and that no TRUNCATE has come since the operator last accepted the tables.
 type copying struct {
 	*session
-	// point is where the snapshot stands in the stream, and isWhole says that the stream has been read up to there.
-	point       pglogrepl.LSN
+	// point is where the stream will go on. The snapshot stands there if a slot has made it, and is set otherwise.
+	point    pglogrepl.LSN
+	snapshot *snapshot
+	// isWhole says that the stream has been read up to the snapshot.
 	isWhole     bool
 	rows, total uint64
 	// seen has a hash of each row's key.
@@ -166,6 +180,11 @@ type copying struct {
 func hashOf(t *table, id string) xxh3.Uint128 { return xxh3.HashString128Seed(id, uint64(t.oid)) }
 
 func (c *copying) open(ctx context.Context) (err error) {
+	if c.streamsOpenTransactions() {
+		if err := c.takeOrdinarySnapshot(ctx); err != nil || c.snapshot != nil {
+			return err
+		}
+	}
 	if c.point, err = c.takeSnapshot(ctx); err != nil {
 		return err
 	} else if c.state.Confirmed != 0 {

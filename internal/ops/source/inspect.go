@@ -61,21 +61,11 @@ func findTable(ctx context.Context, conn *pgx.Conn, flag string, version *schema
 	}
 	t.restorable = slices.DeleteFunc(slices.Clone(t.all), func(c *column) bool { return c.generation != "" })
 	if t.key = t.columns(key); len(t.shape.Parents()) > 0 {
-		if t.unreferenced, err = findCascades(ctx, conn, t.oid); err != nil {
+		if t.cascades, err = findCascades(ctx, conn, t.oid); err != nil {
 			return nil, err
 		}
 	}
 	return t, t.inspectPartitions(ctx, conn, key)
-}
-
-// findCascades returns [table.unreferenced].
-func findCascades(ctx context.Context, conn *pgx.Conn, table uint32) ([]string, error) {
-	rows, _ := conn.Query(ctx, `SELECT format('NOT EXISTS (SELECT FROM %s other WHERE %s)', conrelid::regclass, (
-			SELECT string_agg(format('other.%I = t.%I', theirs.attname, ours.attname), ' AND ') FROM unnest(conkey, confkey) k(their, our)
-			JOIN pg_attribute theirs ON theirs.attrelid = conrelid AND theirs.attnum = their
-			JOIN pg_attribute ours ON ours.attrelid = confrelid AND ours.attnum = our))
-		FROM pg_constraint WHERE contype = 'f' AND confrelid = $1 AND confdeltype NOT IN ('a', 'r') AND conparentid = 0 ORDER BY oid`, table)
-	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
 // A partition is a table, or one of those that hold its rows. Each has a replica identity of its own.

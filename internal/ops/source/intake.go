@@ -12,9 +12,10 @@ type intake struct {
 
 // A stretch is the chunks that make one batch.
 type stretch struct {
-	events     []event
-	last       chunk
-	hasBarrier bool
+	events       []event
+	last         chunk
+	transactions []transaction // those that have events
+	hasBarrier   bool
 	// early is a plan that was made while the last batch was being sent, or nil. A refusal, a retry or a write-back outdates it.
 	early *planning
 }
@@ -32,6 +33,9 @@ func (in *intake) take(first chunk) *stretch {
 	s := new(stretch)
 	for c, size := first, 0; ; c = <-in.chunks {
 		s.last, s.events, size = in.stream.taken(c), append(s.events, c.events...), size+c.bytes
+		if len(c.events) > 0 {
+			s.transactions = append(s.transactions, c.of)
+		}
 		s.hasBarrier = s.hasBarrier || in.back.awaits(c.barrier)
 		if len(in.chunks) == 0 || len(s.events) >= batchRows || size >= batchBytes {
 			return s
@@ -42,6 +46,9 @@ func (in *intake) take(first chunk) *stretch {
 // carry sends a stretch, and then goes on with a round of write-back that was waiting for it.
 func (in *intake) carry(ctx context.Context, s *stretch) error {
 	if len(s.events) > 0 {
+		if err := in.awaitVisible(ctx, s.transactions); err != nil {
+			return err
+		}
 		p, err := in.currentPlan(ctx, s)
 		if err != nil {
 			return err

@@ -6,25 +6,51 @@ import (
 )
 
 // A change to a row's sum is sent as a difference, which is right only if the row's former figure was a part of the record's.
-// A column that has just been added has no former figure, and its first may well have been copied from the record.
+// A column that has just been added, even in the place of another, has no former figure, and its first may well have been copied from the record.
 // So that one replaces the record's, as a value in any other new column does, and the cluster opens a conflict if they differ.
 
-// noteNewSums adds to [state.NewSums] the sums that had no column at the last copy.
+// noteNewSums adds to [state.NewSums] the sums that had no column at the last copy, or another column of the same table.
 func (r *session) noteNewSums() {
+	columns := map[string]columnID{}
 	for _, t := range r.tables {
 		for _, c := range t.used {
-			isNew := len(r.state.Fields) > 0 && !slices.Contains(r.state.Fields, t.fieldOf(c))
-			if name := t.pathOf(c); isNew && t.isSum(c.path) && !slices.Contains(r.state.NewSums, name) {
+			if !t.isSum(c.path) {
+				continue
+			}
+			name := t.pathOf(c)
+			columns[name] = columnID{t.oid, int(c.number)}
+			former := r.state.SumColumns[name]
+			isAdded := len(r.state.Fields) > 0 && !slices.Contains(r.state.Fields, t.fieldOf(c))
+			isReplaced := former.Table == t.oid && former != columns[name]
+			if (isAdded || isReplaced) && !slices.Contains(r.state.NewSums, name) {
 				r.state.NewSums = append(r.state.NewSums, name)
 			}
 		}
 	}
+	r.state.SumColumns = columns
 }
 
-// updateUnshared brings [shadow.Unshared] up to what the cluster has had of a row.
+// A columnID outlasts a rename, and is never given to another column.
+type columnID struct {
+	Table  uint32 `json:"table"`
+	Number int    `json:"number"`
+}
+
+// updateUnshared brings [shadow.Unshared] up to what the cluster has had of a row, once the shadow has that row's changes.
+// It takes the figure of a former column out of known, unless the new column has that very figure, and so goes on from it.
 func (s *shadow) updateUnshared(t *table, known values, newSums []string) {
 	for i := 0; len(newSums) > 0 && known[lifeOf] == live && i < len(t.used); i++ {
-		if c := t.used[i]; slices.Contains(newSums, t.pathOf(c)) && !slices.Contains(s.Unshared, c.path) {
+		c := t.used[i]
+		if !slices.Contains(newSums, t.pathOf(c)) {
+			continue
+		}
+		if s.Unreadable[c.name] != "" {
+			delete(s.Values, c.path)
+		}
+		if figure(s.Values[c.path]) != figure(known[c.path]) {
+			delete(known, c.path)
+		}
+		if !slices.Contains(s.Unshared, c.path) {
 			s.Unshared = append(s.Unshared, c.path)
 		}
 	}

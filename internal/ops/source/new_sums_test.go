@@ -71,3 +71,33 @@ func TestASumsNewColumnMayBeFilledAfterItsCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestASumsColumnThatIsAddedAgainCountsNothingTwice(t *testing.T) {
+	for name, isFollowed := range map[string]bool{"followed meanwhile": true, "stopped meanwhile": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.startAndStop()
+			if w.sql("ALTER TABLE wo DROP minutes; UPDATE wo SET title = 'Dropped'"); isFollowed {
+				s := w.source()
+				s.WriteBack, s.CopyAgain = []string{"status"}, true
+				stop := w.follow(s)
+				w.shows("d1:a", "jobs", "j4", fields{"title": "Dropped"})
+				stop()
+			}
+			for _, id := range []string{"j1", "j2", "j3", "j4"} {
+				w.books(id, 90)
+			}
+			// These are the record's figure, a stale one, the former column's, and none.
+			w.sql("ALTER TABLE wo ADD minutes int; UPDATE wo SET minutes = CASE id WHEN 'j1' THEN 100 WHEN 'j2' THEN 80 WHEN 'j3' THEN 10 END")
+			w.start()
+			const minutes = "SELECT string_agg(minutes::text, ' ' ORDER BY id) FROM wo"
+			w.selects("100 80 100 100", minutes)
+			w.sql("UPDATE wo SET minutes = minutes + 5")
+			w.settles()
+			w.selects("105 85 105 105", minutes)
+			if w.hasConflicts(1); w.conflicts()[0].ID != "j2" {
+				t.Errorf("the conflict is over %s, whose figure was not replaced", w.conflicts()[0].ID)
+			}
+		})
+	}
+}

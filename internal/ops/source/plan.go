@@ -192,7 +192,6 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 		s := p.shadows[p.touched[i].key]
 		before[i], p.touched[i].wasHeld = s.known(), len(s.Held)+len(s.Unreadable)+len(s.Deferred) > 0
 		s.Held = nil
-		s.updateUnshared(p.touched[i].table, before[i], p.state.NewSums)
 	})
 	for i := range p.touched {
 		p.before[p.touched[i].key] = before[i]
@@ -212,6 +211,9 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 		if k := (key{events[i].table.name, events[i].id}); events[i].action != retried {
 			p.shadows[k].checkArrival(p.before[k], p.state.Epoch)
 		}
+	}
+	for i, row := range p.touched {
+		p.shadows[row.key].updateUnshared(row.table, before[i], p.state.NewSums)
 	}
 	return nil
 }

@@ -134,3 +134,23 @@ func TestThePreviousReleasesRowsAreKeptWhenItsBackupIsRestoredAgain(t *testing.T
 	w.passes()
 	w.selects("100", minutes)
 }
+
+func TestThePreviousReleasesSumMayFallUnlessARestoreHasLostMore(t *testing.T) {
+	w := newWorld(t)
+	stop := w.startPrevious()
+	dir := w.backUp()
+	w.books("j2", 90)
+	w.selects("100", "SELECT minutes FROM wo WHERE id = 'j2'")
+	w.restore(dir)
+	w.selects("restored", "SELECT kind FROM shapeshift_source.problems WHERE id = 'j2'")
+	w.passes()
+	stop()
+	w.books("j1", -5)
+	w.books("j2", -5)
+	w.sql("UPDATE wo SET minutes = minutes + 1 WHERE id = 'j1'")
+	w.follow(w.source())
+	w.selects("6", "SELECT minutes FROM wo WHERE id = 'j1'")
+	w.passes()
+	w.selects("j2 restored", problems)
+	w.selects("100", "SELECT minutes FROM wo WHERE id = 'j2'")
+}

@@ -109,7 +109,7 @@ func TestAComparisonWaitsForTheSlotOfAnEarlierOne(t *testing.T) {
 	earlier := must.Get(pgx.Connect(t.Context(), w.database))
 	defer earlier.Close(t.Context())
 	must.Get(earlier.Exec(t.Context(), "SELECT pg_create_physical_replication_slot('shapeshift_source_' || oid || '_new', false, true) FROM pg_database WHERE datname = current_database()"))
-	w.sql("ALTER TABLE wo ALTER minutes TYPE int USING minutes * 60")
+	w.sql("ALTER PUBLICATION shapeshift_source DROP TABLE wo; UPDATE wo SET minutes = minutes * 60; ALTER PUBLICATION shapeshift_source ADD TABLE wo")
 	w.follow(w.source())
 	w.hears("waiting for an earlier connection")
 	must.Do(t, earlier.Close(t.Context()))

@@ -178,7 +178,7 @@ func (w *write) statement() (sql string, args []any, _ error) {
 		maps.DeleteFunc(given, func(name string, _ *string) bool { return key[name] != nil })
 		sql = fmt.Sprintf("UPDATE %s t SET %s WHERE %s", t.name, each(given, "%s = $%d", ", "), isUnchanged)
 	} else {
-		sql = fmt.Sprintf("DELETE FROM %s t WHERE %s", t.name, strings.Join(append([]string{isUnchanged}, t.unreferenced...), " AND "))
+		sql = fmt.Sprintf("DELETE FROM %s t WHERE %s", t.name, strings.Join(append([]string{isUnchanged}, t.unreferenced()...), " AND "))
 	}
 	return sql + " RETURNING " + hasKey, args, nil
 }
@@ -213,8 +213,8 @@ func (r *session) writeRows(ctx context.Context, writes []*write) (problems []pr
 func (w *write) whyMissed() string {
 	if w.lead.Misses++; w.lead.Misses <= maxQuietMisses {
 		return ""
-	} else if w.verb == remove && len(w.table.unreferenced) > 0 {
-		return "its record has been deleted, but other rows refer to it and could not be put back, or a trigger skips the delete. Restore the record, or delete the row"
+	} else if w.verb == remove && len(w.table.cascades) > 0 {
+		return whyStillReferenced
 	}
 	return "the record cannot be written: its row keeps changing, or a trigger skips the write"
 }
@@ -258,6 +258,7 @@ func (r *session) runWrites(ctx context.Context, writes []*write) (done, missed 
 		if err != nil {
 			return nil, nil, rowRefusal{err}
 		}
+		checkCascades := w.watchCascades(&statements)
 		statements.Queue(sql, args...).QueryRow(func(row pgx.Row) error {
 			var hasKey bool
 			if err := row.Scan(&hasKey); err == pgx.ErrNoRows {
@@ -271,6 +272,7 @@ func (r *session) runWrites(ctx context.Context, writes []*write) (done, missed 
 			done = append(done, w)
 			return nil
 		})
+		checkCascades()
 	}
 	statements.Queue(useFixedTimes)
 	err := r.conn.SendBatch(ctx, &statements).Close()

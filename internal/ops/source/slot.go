@@ -39,6 +39,8 @@ func (r *session) checkRoomForSlot(ctx context.Context) error {
 	return err
 }
 
+const beginCopy = "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"
+
 // takeSnapshot begins a transaction on the stream's connection, and returns the point in the stream that it sees.
 // A slot that has been followed stays, since only that can tell whether a table was truncated before this point.
 func (r *session) takeSnapshot(ctx context.Context) (pglogrepl.LSN, error) {
@@ -49,7 +51,7 @@ func (r *session) takeSnapshot(ctx context.Context) (pglogrepl.LSN, error) {
 			return 0, err
 		}
 	}
-	if err := r.stream.conn.Exec(ctx, "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").Close(); err != nil {
+	if err := r.stream.conn.Exec(ctx, beginCopy).Close(); err != nil {
 		return 0, err
 	}
 	options := pglogrepl.CreateReplicationSlotOptions{Mode: pglogrepl.LogicalReplication, SnapshotAction: "USE_SNAPSHOT", Temporary: !isFirst}

@@ -89,6 +89,8 @@ type state struct {
 	IsCopied  bool     `json:"isCopied"`
 	// NewSums has the paths of the sums that have got a column, until a copy has noted that in each shadow.
 	NewSums []string `json:"newSums,omitempty"`
+	// SumColumns has, by path, the column of each sum.
+	SumColumns map[string]columnID `json:"sumColumns,omitempty"`
 	// Marks has, by collection, how each table stood at that copy.
 	Marks map[string]mark `json:"marks,omitempty"`
 	// WrittenBack has the collections that were written back at that copy.
@@ -97,6 +99,8 @@ type state struct {
 	// It is 0 while there is no slot that must be accounted for: at first, and after --copy-again.
 	Confirmed pglogrepl.LSN `json:"confirmed,omitempty"`
 	System    string        `json:"system,omitempty"`
+	// Copied is the snapshot of the last copy, whose transactions the stream skips. It is nil if that stood at one point of the stream.
+	Copied *snapshot `json:"copied,omitempty"`
 	// Place is how far the shadows have followed the stream, and Batches how many batches have been planned.
 	Place   place `json:"place"`
 	Batches int64 `json:"batches"`

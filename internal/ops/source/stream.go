@@ -67,6 +67,7 @@ type chunk struct {
 	events []event
 	bytes  int
 	place  place
+	of     transaction
 	// barrier is the text of the source's own message, if the transaction has one.
 	barrier string
 	// end is where the transaction ends in the WAL. It is 0 in all but the last piece.
@@ -80,6 +81,7 @@ type stream struct {
 	name, slot string
 	charset    charset
 	tables     mapping
+	copied     *snapshot // see [state.Copied]
 	confirmed  atomic.Uint64
 	// room bounds the bytes of the chunks that have been read and not taken.
 	room *semaphore.Weighted
@@ -199,12 +201,14 @@ func (s *stream) decode(ctx context.Context, from place, chunks chan<- chunk) er
 		message, size, err := s.next()
 		if err != nil {
 			return err
+		} else if s.copied.sees(open.of) && s.skip(message) {
+			continue
 		}
 		var e *event
 		isPast := open.place.Commit < from.Commit || open.place.Commit == from.Commit && open.place.Events < from.Events
 		switch m := message.(type) {
 		case *pglogrepl.BeginMessage:
-			open = chunk{place: place{Commit: m.FinalLSN}, committed: m.CommitTime}
+			open = chunk{place: place{Commit: m.FinalLSN}, of: transaction{m.Xid, m.FinalLSN}, committed: m.CommitTime}
 		case *pglogrepl.CommitMessage:
 			open.end = m.TransactionEndLSN
 		case *pglogrepl.LogicalDecodingMessage:
@@ -239,11 +243,25 @@ func (s *stream) decode(ctx context.Context, from place, chunks chan<- chunk) er
 		}
 		select {
 		case chunks <- open:
-			open = chunk{place: open.place, committed: open.committed}
+			open = chunk{place: open.place, of: open.of, committed: open.committed}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// skip is for a message of a transaction that the last copy has seen, and reports whether it is done with.
+// A table is described only once, unless it changes, so later transactions may rely on this one's description.
+func (s *stream) skip(message pglogrepl.Message) bool {
+	switch m := message.(type) {
+	case *pglogrepl.BeginMessage, *pglogrepl.CommitMessage:
+		return false
+	case *pglogrepl.RelationMessage:
+		if s.layOut(m) != nil {
+			delete(s.layouts, m.RelationID)
+		}
+	}
+	return true
 }
 
 // layOut notes how a table's rows will come, unless its columns are no longer those that were mapped.
@@ -277,7 +295,7 @@ func (s *stream) eventOf(relation uint32, before, after *pglogrepl.TupleData) (*
 	if t == nil {
 		return nil, nil
 	} else if s.layouts[relation] == nil {
-		return nil, fmt.Errorf("the stream has not described %s", t.name)
+		return nil, fmt.Errorf("the stream has not described %s as it is: %w", t.name, errColumnsChanged)
 	}
 	cells := func(tuple *pglogrepl.TupleData) []cell {
 		row := make([]cell, len(t.used))

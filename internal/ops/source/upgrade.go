@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/segmentio/encoding/json"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
 // toFormat2 is what release 0.5 has added to the layout. The key lets the state be updated in a database that is published whole.
@@ -111,6 +113,50 @@ func (r *session) noteForgotten(ctx context.Context, heads map[string]string) er
 	c := r.begin()
 	c.saveSpaces(slices.Collect(maps.Keys(heads)))
 	return c.do(ctx)
+}
+
+// noteFalls gives a shadow of release 0.4 its [shadow.Falls]: the sums that are lower in the record by just what the edits have taken off
+// which the feed has yet to bring. Those have lost nothing in a restore, so the row's line ends when the edits come.
+func (c *comparison) noteFalls(ctx context.Context, t *table, row *shadow, s shown) error {
+	known := row.known()
+	for _, column := range t.used {
+		was, is := figure(known[column.path]), figure(valueAt(s.record, column.path))
+		if !column.isWrittenBack || !t.isSum(column.path) || is >= was {
+			continue
+		}
+		unread, err := c.unreadChange(ctx, t, s.id, column.path)
+		if err != nil {
+			return err
+		} else if math.Abs(was+unread-is) <= roundingShare*max(math.Abs(was), math.Abs(is)) {
+			row.noteDirection(column.path, was, is)
+			c.changed[key{t.name, s.id}] = row
+		}
+	}
+	return nil
+}
+
+// roundingShare is by how much of their size two sums of the same fractions may differ.
+const roundingShare = 1e-12
+
+// unreadChange returns what others have added to a record's sum since the source's cursor, as far as the log shows.
+func (c *comparison) unreadChange(ctx context.Context, t *table, id, path string) (change float64, _ error) {
+	cursor, _ := model.ParseCursor(c.space(c.name).Cursor) // a space with none is read from its start
+	for after := &cursor; after != nil; {
+		page, err := c.Client.History(ctx, c.name, t.shape.Name, id, c.Version, after.Position)
+		if admin.Is(err, model.NoRecord) { // it has just left
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
+		for _, event := range page.History {
+			op := event.Translated
+			if op != nil && op.ID == id && op.Collection == t.shape.Name && event.Author != c.state.Writer {
+				change += figure(valueAt(op.Set, path)) - figure(valueAt(event.Previous, path))
+			}
+		}
+		after = page.Next
+	}
+	return change, nil
 }
 
 // listDifferences keeps each row of a restored space that differs from its record, since any of them may have the only copy of some work.

@@ -1,0 +1,68 @@
+package source_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+// begins runs statements in a transaction that stays open.
+func (w *world) begins(statements string) *pgx.Conn {
+	conn := must.Get(pgx.Connect(w.Context(), w.database))
+	w.Cleanup(func() { conn.Close(context.Background()) })
+	must.Get(conn.Exec(w.Context(), "BEGIN; "+statements))
+	return conn
+}
+
+func TestAComparisonWaitsForNoOpenTransactionAndCountsEachOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorldAt(t, ownServer(t))
+	w.startAndStop()
+	w.sql("UPDATE wo SET minutes = minutes + 1 WHERE id = 'j2'; UPDATE part SET qty = 3")
+	open := w.begins("UPDATE wo SET minutes = minutes + 100 WHERE id = 'j1'; INSERT INTO wo (id, crew, title) VALUES ('new', 'a', 'New')")
+	w.sql("UPDATE wo SET minutes = minutes + 1 WHERE id = 'j2'")
+	w.sql("ALTER TABLE part ALTER qty TYPE bigint USING qty * 2")
+	stop := w.start()
+	w.passes()
+	w.shows("d1:a", "jobs.parts", "p1", fields{"qty": 6})
+	stop()
+
+	must.Get(open.Exec(t.Context(), "COMMIT"))
+	w.start()
+	w.passes()
+	w.settles()
+	w.selects("j1 110; j2 12; j3 10; j4 10; new 0", "SELECT id, minutes FROM wo ORDER BY id")
+	w.hasConflicts(0)
+}
+
+// Were it sent earlier, a comparison would take it back for good.
+func TestACommitIsSentOnlyOnceTheDatabaseShowsIt(t *testing.T) {
+	t.Parallel()
+	w := newWorldAt(t, ownServer(t))
+	w.follow(w.source())
+	w.hears("following")
+	// The source's own commits would wait for this standby too, so each of them is let go.
+	slow := w.begins("UPDATE wo SET title = 'Slow' WHERE id = 'j1'")
+	w.sql("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+	w.sql("SELECT pg_reload_conf()")
+	const waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid "
+	letGo := func() { w.sql("SELECT pg_cancel_backend(pid) %s <> %d", waiting, slow.PgConn().PID()) }
+	w.awaits("t", func() any { return w.sql("SELECT count(*) > 0 %s > 0", waiting) })
+	committed := make(chan error, 1)
+	go func() { _, err := slow.Exec(t.Context(), "COMMIT"); committed <- err }()
+	w.awaits("t", func() any {
+		letGo()
+		return w.sql("SELECT count(*) > 0 FROM pg_stat_activity WHERE query LIKE '%%pg_current_snapshot%%' AND pid <> pg_backend_pid()")
+	})
+	for range 20 {
+		letGo()
+		w.shows("d1:a", "jobs", "j1", fields{"title": "Job 1"})
+	}
+	w.sql("ALTER SYSTEM RESET synchronous_standby_names")
+	w.sql("SELECT pg_reload_conf()")
+	must.Do(t, <-committed)
+	w.shows("d1:a", "jobs", "j1", fields{"title": "Slow"})
+}
