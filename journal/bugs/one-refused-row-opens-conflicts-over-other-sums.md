@@ -2,11 +2,13 @@
 
 **Who found it.** An independent test of the clients and connectors, by a model.
 
-**How it showed.** One row breaks a rule. Every later edit in that request whose sum a technician has also changed, on any record, conflicts with itself. Its lost side lacks the technician's work. A load on the PostgreSQL source had 653 and 751 such conflicts in 15 s with a rule, and none without. Plain HTTP shows it too. See `lab/open/user/one-refused-row-opens-conflicts-over-other-rows-sums.mjs`.
+**How it showed.** One row breaks a rule. Every later edit in that request whose sum a technician has also changed, on any record, conflicts with itself. Its lost side lacks the technician's work. A load on the PostgreSQL source had 653 and 751 such conflicts in 15 s with a rule, and none without. Plain HTTP shows it too.
 
-**The cause** has not been proved by a fix. `afterRejection` is one flag for the whole request, in `internal/shard/decide/run.go`, `internal/edge/api/edits.go` and `internal/shard/routing/submit.go`. Once it is set, `model/lower/record.go` treats no sum with a base as an increment.
+**The cause.** A base may include what an earlier edit of the request wrote, so after a rejection no sum with a base was taken for an increment. That doubt was one flag for the whole request.
 
-**It is open,** and no fix has been tried. Two were proposed:
+**The fix** is in `internal/edge/api/written_ids.go`. The edge marks an edit if no earlier one of its request names any of its ids, and the leader has no doubt of such an edit. Only the leader reads the mark, and one of release 0.4 skips it, so it needs no gate.
+The other design was to doubt only the records that the rejected edits wrote. That is narrower, but the set would have had to follow a request through several proposals and to other shards.
 
-- Keep the set of records that the rejected edits wrote, with their parents, and doubt only those.
-- Have the edge mark a draft that shares no record with the request's earlier edits, behind a version gate.
+**The test** is `TestARejectedEditLeavesTheSumsOfOtherRecordsInNoDoubt` in `internal/edge/api`.
+
+**The cost** is a set of ids for each request of several edits. If a request names one id twice, a rejection elsewhere still puts the second edit's sums in doubt. The source sends each row once in a batch.

@@ -66,3 +66,20 @@ func TestAnEditHoldsNothingOfARejectedOneInItsRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestARejectedEditLeavesTheSumsOfOtherRecordsInNoDoubt(t *testing.T) {
+	t.Parallel()
+	s := start(t, func(config *node.Config) {
+		source := []byte(`{version: 1, steps: [{create: inspections, fields: {used: {type: int, merge: sum}}}]}`)
+		config.Migrations = append(config.Migrations[:0:0], must.Get(migration.Parse("1.yaml", source)))
+	}).in(t)
+	const space = "crew:1"
+	add := func(id string, from, to int) string {
+		return fmt.Sprintf(`{"op": "update", "collection": "inspections", "id": %q, "set": {"used": %d}, "base": {"used": %d}}`, id, to, from)
+	}
+	s.desk("ana", space).send(1, create("j", `{"used": 10}`), create("k", `{"used": 10}`), add("k", 10, 110)).verdicts("applied", "applied", "applied")
+	s.desk("office", space).send(1, add("j", 10, 20)+","+update("none", `{}`), add("k", 10, 13), add("j", 20, 21)).verdicts("record_missing", "applied", "applied")
+	s.job(space, "k", 1).has(`{"used": 113}`)
+	s.job(space, "j", 1).has(`{"used": 11}`)
+	s.conflictsIn(space).has(`{"conflicts": [{"id": "j"}]}`)
+}
