@@ -8,6 +8,7 @@ import (
 )
 
 func TestADeleteChangesNoRowThatTheRoleCannotRead(t *testing.T) {
+	t.Parallel()
 	const key = "(id int, part text REFERENCES part ON DELETE "
 	for name, ledger := range map[string]string{
 		"no grant":   "CREATE TABLE ledger " + key + "SET NULL)",

@@ -73,6 +73,7 @@ func TestASumsNewColumnMayBeFilledAfterItsCopy(t *testing.T) {
 }
 
 func TestASumsColumnThatIsAddedAgainCountsNothingTwice(t *testing.T) {
+	t.Parallel()
 	for name, isFollowed := range map[string]bool{"followed meanwhile": true, "stopped meanwhile": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -32,7 +32,7 @@ func TestARewriteAfterTheSnapshotDeletesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorldAt(t, ownServer(t))
 	w.startAndStop()
-	w.sql("ALTER TABLE part ALTER qty TYPE bigint; UPDATE part SET qty = 3")
+	w.sql("CREATE TYPE sku AS ENUM ('bolt'); ALTER TABLE part ALTER sku TYPE sku USING sku::sku; UPDATE part SET qty = 3") // an enum takes a slot
 	const waitsFor = "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'walsender' AND $1 = ANY(pg_blocking_pids(pid))"
 	connect := func(sql string) *pgx.Conn {
 		conn := must.Get(pgx.Connect(t.Context(), w.database))
