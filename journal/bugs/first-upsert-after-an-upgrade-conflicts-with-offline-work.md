@@ -2,8 +2,13 @@
 
 **Who found it.** An independent test of the fixes to imports, by a model. It is new since release 0.4.
 
-**How it showed.** Release 0.4 imported a cell that equalled its default. After the upgrade the same file was imported again. A technician's offline change and her offline delete each opened a conflict. Nothing was lost. The script is `lab/open/office/unchanged-file-conflicts-with-offline-work-after-an-upgrade.mjs`, and it needs `SHAPESHIFT_04`, a built checkout of that release.
+**How it showed.** Release 0.4 imported a cell that equalled its default. After the upgrade the same file was imported again. A technician's offline change and her offline delete each opened a conflict. Nothing was lost.
 
-**The cause.** Release 0.4 left no trace of such a cell, and `pinUnsaid` in `internal/ops/importer/said.go` now makes a real write of it. The script passes without that night's import. No fix has tested the reading of the code.
+**The cause.** Release 0.4 left no trace of such a cell, and `pinUnsaid` in `internal/ops/importer/said.go` now makes a real write of it.
 
-**It is open.** No fix was tried or designed. It is a cost of [keeping what a row said](../what-a-row-said.md).
+**The fix.** While a base has a cell of an earlier release, a row's cell that equals an unsaid default counts as unchanged, so it needs no trace. An unchanged row now sends nothing. A changed one may replace the last of those cells, so it says such a cell, which is no write.
+To say it in every row would have logged an edit for each record of an unchanged file.
+
+**The test** is `TestTheFirstUpsertAfterAnUpgradeConflictsWithNoOfflineWork` in `internal/ops/cli`.
+
+**The cost.** Such a cell still follows its default. If an amendment changes that, a row that has never said the cell writes it then, and one that has said it leaves the new default.

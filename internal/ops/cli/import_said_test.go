@@ -271,3 +271,19 @@ func TestAnErasureReachesWhatARowSaidOfAnItemElsewhere(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnchangedRowIsNotBadOnceItsItemsFormerHolderHasMoved(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		upsert := d.withShelves()
+		upsert("1,d,top\n2,d,low\n", 0)
+		d.writeAs("ana", 2, lens.NamedOp{Op: "update", Collection: "shelves", ID: "1", Set: map[string]any{"depot": "e"}})
+		must.Get(d.client.Move(d.Context(), d.space, "depots", "d", 2, "north:next"))
+		upsert("1,d,top\n2,d,low\n", 0)
+		d.succeed("a.csv", "id,depot,name\n1,d,top\n", " 0 bad", "--version=2", "--collection=shelves")
+		if said, err := d.run("a.csv", "id,depot,name\n1,d,wide\n", "--upsert", "--version=2", "--collection=shelves"); err == nil {
+			t.Errorf("a change that its base cannot get gave: %s", said)
+		}
+		d.shows("shelves", "1", "depot", "e")
+		d.shows("shelves", "1", "name", "top")
+	})
+}

@@ -405,3 +405,20 @@ func TestARowThatRelease02ImportedIsNotMadeAgainUnasked(t *testing.T) {
 		d.succeed("a.csv", "title,exported\nHose,Friday\n", "no longer has the values of 2 of its imported records", ignore, "--twins=same")
 	})
 }
+
+// Releases 0.3 and 0.4 began an id with its mark only if an ignored cell was filled.
+func TestARowThatWasImportedWithEmptyIgnoredCellsIsNotMadeAgain(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		idOf := func(turn uint64) string {
+			return fmt.Sprintf("%x", xxh3.Hash128Seed([]byte(`["title","Pump"]`), turn).Bytes())
+		}
+		for turn := range uint64(3) {
+			d.writeAs(earlierRun, 1, lens.NamedOp{Op: "create", Collection: "parts", ID: idOf(turn + 1), Set: map[string]any{"title": "Pump"}})
+		}
+		d.erase("parts", idOf(1))
+		d.moved(idOf(3))
+		const file = "title,billed\nPump,May\nPump,June\nPump,July\n"
+		d.refuse("a.csv", file, "only an ignored column tells it", "--ignore=billed")
+		d.succeed("a.csv", file+"Hose,May\n", "1 record imported, 3 already there", "--ignore=billed", "--twins=same")
+	})
+}

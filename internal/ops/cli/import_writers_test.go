@@ -213,3 +213,26 @@ func TestAnEarlierReleasesUpsertEmptiesAnArrayWithAConflictOnlyOverOthersWork(t 
 		})
 	}
 }
+
+func TestTheFirstUpsertAfterAnUpgradeConflictsWithNoOfflineWork(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.priority, type: int, default: 3}")
+		for _, id := range []string{"same", "dropped", "renamed"} {
+			d.writeAs(earlierRun, 1, lens.NamedOp{Op: "create", Collection: "parts", ID: id, Set: map[string]any{"title": "Leak"}})
+		}
+		const file = "id,title,priority\nsame,Leak,3\ndropped,Leak,3\nrenamed,Burst,3\n"
+		seen, hers := d.cursor(), map[string]any{"priority": 1}
+		d.upsert(file, 0, "--version=2")
+		offline := []lens.NamedOp{
+			{Op: "update", Collection: "parts", ID: "same", Set: hers}, {Op: "update", Collection: "parts", ID: "renamed", Set: hers},
+			{Op: "delete", Collection: "parts", ID: "dropped"},
+		}
+		must.Get(d.client.Submit(d.Context(), d.space, model.Edits{Version: 2, Writer: "ana", Edits: []model.Edit{{Seq: 1, Seen: seen, Ops: offline}}}))
+		d.upsert(file, 0, "--version=2")
+		if conflicts := must.Get(d.client.Conflicts(d.Context(), d.space, 2, 0)).Conflicts; len(conflicts) > 0 {
+			t.Errorf("got the conflicts %+v", conflicts)
+		}
+		d.shows("parts", "same", "priority", 1)
+		d.shows("parts", "renamed", "priority", 1)
+	})
+}

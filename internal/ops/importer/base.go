@@ -61,6 +61,7 @@ func (r *run) readBases(ctx context.Context, space *spaceState, rows []*item, ta
 		for _, it := range some {
 			it.unsaid = unsaid // the rows of a space are compared one at a time
 			if found, isShared := bases[it.row.key()]; isShared {
+				found.node = found.as(it.row.shape)
 				it.bases = map[recordID]base{it.row.key(): found}
 			}
 		}
@@ -74,6 +75,16 @@ func rowIDs(rows []*item) []string {
 		ids[i] = it.row.id
 	}
 	return ids
+}
+
+// completeBases adds to the base of a row's record those that are kept with other records.
+func (r *run) completeBases(ctx context.Context, space *spaceState, it *item, taken map[recordID]bool) error {
+	if err := r.readDepartedBase(ctx, it); err != nil {
+		return err
+	} else if err := r.readItemBases(ctx, it, taken); err != nil {
+		return err
+	}
+	return r.readReparented(ctx, space, it)
 }
 
 // readItemBases gives a row the bases of the items that it lists, but for those that its record and its base have in one place.
@@ -145,7 +156,7 @@ func (it *item) adoptReparented(list *shape, items map[recordID]base) {
 	parents := map[string]*node{}
 	for _, parent := range slices.AppendSeq([]*node{imported}, imported.below()) {
 		if parent.lists[path] == list {
-			parents[parent.id] = parent
+			parents[parent.storedKey().id] = parent
 		}
 	}
 	for key, item := range items {
@@ -184,11 +195,9 @@ func (r *run) judgeDifference(ctx context.Context, space *spaceState, it *item, 
 // hasChanged reports whether an upsert of a row would change its record, or be refused.
 func (r *run) hasChanged(ctx context.Context, space *spaceState, it item, taken map[recordID]bool) (bool, error) {
 	it.bases = nil
-	if err := r.readOwnBases(ctx, &it, r.shape, []string{it.row.id}); err != nil {
+	if err := r.readOwnBases(ctx, &it, it.row.shape, []string{it.row.id}); err != nil {
 		return false, err
-	} else if err := r.readItemBases(ctx, &it, taken); err != nil {
-		return false, err
-	} else if err := r.readReparented(ctx, space, &it); err != nil {
+	} else if err := r.completeBases(ctx, space, &it, taken); err != nil {
 		return false, err
 	}
 	p := r.makePlan(ctx, &it)

@@ -87,3 +87,28 @@ func (r *run) heldBy(ctx context.Context, space, holder string, rows []*item) (m
 	}
 	return held, err
 }
+
+// readDepartedBase gives a row the base that has left the space with the row's holder, after somebody gave its item to another record.
+// It does so only if the row is unchanged, since a change could not reach that base.
+func (r *run) readDepartedBase(ctx context.Context, it *item) error {
+	if r.shape.source == nil || it.baseOfRecord() != nil {
+		return nil
+	}
+	holder, _ := it.row.values[r.shape.source.Parent].(string)
+	if holder == "" || holder == it.record.values[r.shape.source.Parent] {
+		return nil
+	}
+	bases := map[recordID]base{}
+	_, now, _, err := r.Client.Locate(ctx, it.space, r.version.Sources(r.Collection)[0].Name, holder, r.Version)
+	if err == nil && now != it.space {
+		err = r.askBases(ctx, now, r.shape, model.AskImported{IDs: []string{it.row.id}, Own: true}, bases, nil)
+	}
+	if admin.Is(err, model.Forbidden) { // the shard judges the row
+		return nil
+	}
+	r.fillItem(it)
+	if found := bases[it.row.key()]; found.node != nil && it.row.agrees(found.node) {
+		it.bases[it.row.key()] = found
+	}
+	return err
+}

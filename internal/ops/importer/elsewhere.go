@@ -28,16 +28,18 @@ func (r *run) seekAbsent(ctx context.Context, space *spaceState, it *item, taken
 	if it.hasMadeID() {
 		return r.judgeAbsence(ctx, it)
 	}
-	deleted, err := r.Client.DeletedRecord(ctx, it.space, r.Collection, it.row.id, r.Version)
+	key := it.row.storedKey()
+	deleted, err := r.Client.DeletedRecord(ctx, it.space, key.collection, key.id, r.Version)
 	problem, _ := errors.AsType[*model.Problem](err)
 	switch {
 	case err != nil && !admin.Is(err, model.NoRecord):
 		return err
 	case err != nil && problem.MovedTo != "":
-		it.movedTo, it.leftBehind = problem.MovedTo, it.baseOfRecord()
-		return nil
+		it.movedTo = problem.MovedTo
+		it.leftBehind, err = r.baseLeftBehind(ctx, it)
+		return err
 	}
-	if record, _, err := r.Client.Record(ctx, it.space, r.Collection, it.row.id, r.Version); err != nil {
+	if record, _, err := r.Client.Record(ctx, it.space, key.collection, key.id, r.Version); err != nil {
 		return err
 	} else if record != nil {
 		it.err = overtaken{errors.New("its record has come into the collection while the import ran: run that again")}
@@ -48,7 +50,7 @@ func (r *run) seekAbsent(ctx context.Context, space *spaceState, it *item, taken
 	}
 	hasChanged := it.baseOfRecord() != nil && !it.row.agrees(it.baseOfRecord())
 	if restored := *it; deleted != nil {
-		if restored.record, err = r.shape.read(it.row.id, deleted); err != nil {
+		if restored.record, err = it.row.shape.read(it.row.id, withoutID(deleted)); err != nil {
 			return err
 		} else if hasChanged, err = r.hasChanged(ctx, space, restored, taken); err != nil && (r.Upsert || !errors.Is(err, errNoBases)) {
 			return err
@@ -67,12 +69,15 @@ func errGone(key recordID) error {
 // lookUpEverywhere finds what the cluster has of some rows, and gives each the space that its record is in now.
 func (r *run) lookUpEverywhere(ctx context.Context, rows []*item) error {
 	for moves := 0; len(rows) > 0; moves++ {
-		if err := r.inEachSpace(ctx, rows, r.lookUp); err != nil {
+		if err := r.settleKinds(ctx, rows); err != nil {
+			return err
+		} else if err := r.inEachSpace(ctx, rows, r.lookUp); err != nil {
 			return err
 		}
 		rows = slices.DeleteFunc(slices.Clone(rows), func(it *item) bool { return it.movedTo == "" })
 		for _, it := range rows {
 			it.space, it.movedTo, it.hasFollowed, it.exists, it.bases, it.unsaid, it.newcomers = it.movedTo, "", true, false, nil, nil, nil
+			it.follow()
 			if err := r.claim(it); err != nil {
 				it.err = fmt.Errorf("its record has moved to %s, where %w", it.space, err)
 			} else if moves == maxMoves {

@@ -68,9 +68,9 @@ func (p *plan) checkErasedValue(path string, row, stored *node) {
 		values := map[member]any{}
 		isAdding = len(except(f.members(row.values[path], values), f.members(stored.values[path], values))) > 0
 	}
-	for _, list := range row.inner { // a union has one for each of its sources
+	for _, list := range row.inner { // a row of a union that has no kind has one for each source
 		if isAdding && list.table.List.Path == path {
-			p.checkErased(list, stored.id)
+			p.checkErased(list, stored.storedKey().id)
 		}
 	}
 }

@@ -37,6 +37,11 @@ func (r *run) taken(ctx context.Context, space string, items []*item) (map[recor
 			taken[recordID{collection, id}] = true
 		}
 	}
+	for _, it := range items {
+		if it.inSource != nil {
+			taken[it.row.key()] = true
+		}
+	}
 	return taken, nil
 }
 
@@ -99,9 +104,7 @@ func (r *run) lookUpRow(ctx context.Context, space *spaceState, it *item, taken 
 	}
 	r.noteTwins(space, it)
 	if r.Upsert && it.record != nil {
-		if err := r.readItemBases(ctx, it, taken); err != nil {
-			return err
-		} else if err := r.readReparented(ctx, space, it); err != nil {
+		if err := r.completeBases(ctx, space, it, taken); err != nil {
 			return err
 		} else if err := r.compare(ctx, it); err != nil {
 			return err
@@ -151,14 +154,16 @@ func (r *run) readRecord(ctx context.Context, space *spaceState, it *item) (err 
 	} else if err := r.load(ctx, space); err != nil {
 		return err
 	}
-	stored, isShown := space.records[it.row.id]
-	var record map[string]any
-	if delete(space.records, it.row.id); !isShown {
+	stored := space.records[it.row.id]
+	if stored.data == nil {
 		return nil
-	} else if err := json.Unmarshal(stored.data, &record); err != nil {
+	}
+	space.records[it.row.id] = storedRecord{} // no other row needs its values
+	var record map[string]any
+	if err := json.Unmarshal(stored.data, &record); err != nil {
 		return err
 	}
-	it.record, err = r.shape.read(it.row.id, record)
+	it.record, err = it.row.shape.read(it.row.id, record)
 	it.seen, it.compared = *stored.seen, *stored.seen
 	return err
 }

@@ -151,7 +151,7 @@ func (f *field) has(have, given any) bool { return same(f.Type, have, f.wanted(h
 
 // list merges the items of one list. Those that others have added stay, and those that others have taken away stay away.
 func (m merger) list(path string, merged *node, given, imported []*node, parent *node) {
-	stored := parent.items[path]
+	stored, parentID := parent.items[path], parent.storedKey().id
 	ids := m.identify(merged.lists[path], given, imported, stored)
 	isImported, isListed := map[string]bool{}, map[string]bool{}
 	for _, item := range imported {
@@ -165,7 +165,7 @@ func (m merger) list(path string, merged *node, given, imported []*node, parent 
 		was := m.baseOf(named.key(), imported)
 		isHere := slices.Contains(stored, found.node)
 		if !isHere && (was.isDisplaced || isImported[named.id]) {
-			m.leaveAway(&named, was.node, isImported[named.id] || m.imported[named.key()].node == nil && cmp.Or(was.parent, parent.id) == parent.id)
+			m.leaveAway(&named, was.node, isImported[named.id] || m.imported[named.key()].node == nil && cmp.Or(was.parent, parentID) == parentID)
 			continue
 		}
 		next := m.node(&named, was.node, found.node)

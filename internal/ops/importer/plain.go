@@ -55,7 +55,7 @@ func (m merger) plainList(path string, merged, stored *node, imported, given any
 	} else if !isOrdered && len(dropped) == 0 {
 		return base, row
 	}
-	list := m.readEntries(f, stored.key())
+	list := m.readEntries(f, stored.storedKey())
 	for _, of := range dropped {
 		if id := list.takeDeleted(of); id != "" {
 			m.restateDelete(recordID{list.name, id})
@@ -67,7 +67,7 @@ func (m merger) plainList(path string, merged, stored *node, imported, given any
 		for i, of := range order {
 			op := list.newNode(ids[of]).op(lens.Update)
 			if op.Position = positionOf(i); slices.Contains(want, of) && !slices.Contains(was, of) {
-				op.Parent, op.Set = stored.id, map[string]any{list.path: values[of]}
+				op.Parent, op.Set = stored.storedKey().id, map[string]any{list.path: values[of]}
 			}
 			if op.ID == "" && op.Parent != "" {
 				op.Op, op.ID = lens.Create.String(), rand.Text()

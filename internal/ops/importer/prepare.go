@@ -85,6 +85,9 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 	for item := range it.row.below() {
 		it.unfit = cmp.Or(it.unfit, r.checkShown(item, nil))
 	}
+	if hasID { // a made id must not depend on the source's defaults
+		it.row = it.row.as(r.shape.kindOf(it.row.values))
+	}
 	return r.claim(it)
 }
 
@@ -133,6 +136,8 @@ func (r *run) makeIDs(it *item, row Row, set map[string]any, encoded []byte) {
 	} else {
 		it.otherIDs = slices.Insert(it.otherIDs, 0, it.sharedID)
 	}
+	turn := r.turns[turnKey(it.space, append(shared, SameRecord...))]
+	it.bareIDs = []string{idOfTurn(shared, turn), idOfTurn(shared, turn+1)}
 }
 
 func (it *item) hasMadeID() bool { return it.otherIDs != nil }
@@ -159,9 +164,17 @@ func (r *run) meaning(row Row, withIgnored bool, valueOf func(*target) any) []by
 
 // madeID returns an id for a row that has none. Equal rows are told apart by their turn.
 func (r *run) madeID(space string, content []byte) string {
-	key := xxh3.HashString128(string(content) + space)
+	key := turnKey(space, content)
 	r.turns[key]++
-	return fmt.Sprintf("%x", xxh3.Hash128Seed(content, uint64(r.turns[key])).Bytes())
+	return idOfTurn(content, r.turns[key])
+}
+
+func turnKey(space string, content []byte) xxh3.Uint128 {
+	return xxh3.HashString128(string(content) + space)
+}
+
+func idOfTurn(content []byte, turn int) string {
+	return fmt.Sprintf("%x", xxh3.Hash128Seed(content, uint64(turn)).Bytes())
 }
 
 var errTooLarge = fmt.Errorf("it is over the %d bytes that one edit may take", wire.MaxEditBytes)

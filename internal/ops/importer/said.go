@@ -43,13 +43,23 @@ func (p *plan) pin(stored *node, path string) {
 
 // pinUnsaid writes the cells of a row that its record shows by a default. The record so stays its own base.
 // A cell that a formula gives is left to that, until [plan.toPin] finds that its value would change.
+//
+// If an earlier release has written the base, the cell may be nothing new, and a write would conflict with offline work.
+// It counts as unchanged while that release's cells last, so it is only said, and only by a row that may replace those.
 func (p *plan) pinUnsaid(row, stored *node) {
-	for _, path := range p.it.unsaid[stored.key()].Paths {
-		if v := row.values[path]; v != nil && row.canSay(path) && !row.fields[path].isComputed() && row.fields[path].has(stored.values[path], v) {
+	unsaid, cells := p.it.unsaid[stored.key()], map[string]any{}
+	for _, path := range unsaid.Paths {
+		v, f := row.values[path], row.fields[path]
+		switch {
+		case v == nil || !row.canSay(path) || f.isComputed() || !f.has(stored.values[path], v):
+		case unsaid.Sure:
 			p.pin(stored, path)
 			p.repeats++
+		case !row.agrees(stored):
+			cells[path] = stored.values[path]
 		}
 	}
+	p.say(stored, cells)
 	for _, path := range slices.Sorted(maps.Keys(row.items)) {
 		for i, item := range stored.items[path] {
 			if at := slices.IndexFunc(row.items[path], func(given *node) bool { return given.id == item.id }); at >= 0 {

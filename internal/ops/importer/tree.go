@@ -23,8 +23,13 @@ type shape struct {
 	table *schema.Table
 	// source is set if it is made from the items of arrays.
 	source *schema.Source
-	// isUnion says that each record is stored in one of several tables.
-	isUnion bool
+	// isUnion says that each record is stored in one of several tables. Each of those has a shape among the kinds, which has it as storedIn.
+	isUnion  bool
+	kinds    []*shape
+	storedIn *schema.Table
+	// tag is the value that tells such a kind, at tagPath. It is nil if the version does not show it.
+	tag     any
+	tagPath string
 	fields  map[string]*field // by path
 	lists   map[string]*shape // those of objects, by path
 	inner   []*shape          // all its lists
@@ -62,6 +67,9 @@ func shapeOf(t *lens.Translator, version *schema.Version, collection string) *sh
 		if f := s.fields[column.Path]; s.lists[column.Path] == nil && (f == nil || f.list == nil && f.Kind != column.Kind) {
 			s.fields[column.Path] = &field{Type: schema.Type{Kind: column.Kind}}
 		}
+	}
+	if s.isUnion {
+		s.addKinds(t, version)
 	}
 	return s
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -84,9 +85,14 @@ func (r *run) mayHaveTwins(it *item) bool {
 // seekTwins learns of the earlier twins of some rows. A space lists no record that has gone, so it is asked for those by their marks.
 func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) error {
 	var marks []string
+	lacked := map[string]string{} // the mark of each id that lacks it
 	for _, it := range rows {
-		if r.mayHaveTwins(it) {
-			marks = append(marks, it.marks...)
+		if !r.mayHaveTwins(it) {
+			continue
+		}
+		marks = append(marks, it.marks...)
+		for _, id := range it.bareIDs {
+			marks, lacked[id] = append(marks, id[:model.MarkDigits]), it.marks[0]
 		}
 	}
 	if marks != nil && space.byMark == nil {
@@ -104,8 +110,8 @@ func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) er
 		for _, id := range ids {
 			if model.IsMadeID(id) {
 				space.noteGone(id)
-				mark := id[:model.MarkDigits]
-				space.byMark[mark], space.isSought[mark] = append(space.byMark[mark], id), true
+				mark := cmp.Or(lacked[id], id[:model.MarkDigits])
+				space.byMark[mark], space.isSought[id[:model.MarkDigits]] = append(space.byMark[mark], id), true
 			}
 		}
 	}
@@ -180,6 +186,6 @@ func (r *run) judgeUnknownTwins(space *spaceState, it *item) {
 	if r.Twins != SameRecord {
 		it.err = fmt.Errorf("%s, and only an ignored column may tell it from one of those: take it out of the source, or give --twins %s", why, NewRecord)
 	} else {
-		it.doubt = why + ". If release 0.2 imported them, or release 0.3 or 0.4 while their ignored cells were empty, a row of theirs becomes a new record"
+		it.doubt = why + ". If release 0.2 imported them, a row of theirs becomes a new record"
 	}
 }

@@ -70,7 +70,7 @@ func (p *plan) change(row, stored *node, op lens.NamedOp) (differs []string) {
 	for _, path := range slices.Compact(paths) {
 		before := len(p.ops) + len(p.dropped) + len(op.Set)
 		if list := row.lists[path]; list != nil {
-			p.changeList(list, stored.key(), row.items[path], stored.items[path], row.isOrdered[path])
+			p.changeList(list, stored.storedKey(), row.items[path], stored.items[path], row.isOrdered[path])
 		} else {
 			p.changeField(path, row, stored, &op)
 		}
@@ -110,8 +110,8 @@ func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 	case row.entries[path] != nil:
 		p.ops = append(p.ops, row.entries[path]...)
 	case given == nil && f.list != nil && showsFirst(f.list):
-		if op.Set[path] = nil; !p.keepsFirst(f.list, stored.key(), have) {
-			p.checkDrop(f.list, stored.key())
+		if op.Set[path] = nil; !p.keepsFirst(f.list, stored.storedKey(), have) {
+			p.checkDrop(f.list, stored.storedKey())
 		}
 	case given == nil && !row.nulls[path] && (p.it.isUnsaid(stored, path) || p.followsFormula(stored, f)):
 		row.leaveOutEmpty(path) // as for a new record
