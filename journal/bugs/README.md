@@ -1861,3 +1861,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The check of upgrades expected both releases to answer a new request alike](upgrade-check-expects-the-same-answers-to-new-requests.md)
 - [For a week, a token with a part could change any record](any-record-could-be-changed-for-a-week.md)
 - [A kept reference fetched its file, and a copied one never got it](kept-reference-fetches-its-file.md)
+- [The source counts additions twice in a sum's column that is dropped and added again](source-counts-twice-in-a-column-that-is-added-again.md)
+- [`--twins same` brings back an erased row that release 0.3 or 0.4 imported](twins-same-brings-back-an-erased-row-of-release-04.md)

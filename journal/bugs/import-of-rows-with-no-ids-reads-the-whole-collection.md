@@ -2,8 +2,12 @@
 
 **Who found it.** The model that fixed imports noted the read, and an independent test, by another model, measured it. It is new since release 0.4.
 
-**How it showed.** To add one row with no id to 100,000 records took 3.4 s, against 0.1 s in release 0.4. Each was measured twice, on a busy machine. There is no script.
+**How it showed.** To add one row with no id to 100,000 records took 3.4 s, against 0.1 s in release 0.4. Each was measured twice, on a busy machine.
 
-**The cause.** Since [the fixes to imports](../what-a-row-said.md), a file with no ids reads its collection once. That is their author's account, and no profile is recorded.
+**The cause.** A new row may be the twin of a stored record, as when a heading has changed. An id that release 0.5 makes begins with a mark of its row's values, but an older one may not, so the import read every record to work out its mark.
 
-**It is open.** No fix was tried or designed. By a reading of the code, `--twins new` skips that read.
+**The fix.** For a file of up to 1,000 rows, the import sends their marks, and the node answers with the stored ids that begin with them. The node also says whether every made id there has its mark. See `findMarked` in `internal/shard/reads/imported.go`. That is still a pass over the table, but no record goes through its lenses or over the network.
+
+**The test** is `TestNewRowsWithNoIDsFindTheirTwinsWithoutReadingTheCollection` in `internal/ops/cli`. `lab/bench/import.sh` times it.
+
+**What is left.** The whole collection is still read for a longer file, beside a node of 0.4, and if some record with a made id has no cell from its creation by release 0.5 at the import's version.

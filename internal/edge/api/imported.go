@@ -28,10 +28,10 @@ func (s *Server) imported(c *call) error {
 	}
 	if err := s.Cluster.Require(gate); err != nil {
 		return refused(err)
-	} else if len(in.IDs) > model.MaxIDs {
+	} else if len(in.IDs)+len(in.Marks) > model.MaxIDs {
 		return model.TooLarge.With("a request may ask about %d ids", model.MaxIDs)
 	}
-	q.IDs = in.IDs
+	q.IDs, q.Marks = in.IDs, in.Marks
 	answer, err := askSpace(s, c, reads.Imported, q)
 	if err != nil {
 		return err

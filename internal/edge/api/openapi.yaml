@@ -214,6 +214,7 @@ paths:
               properties:
                 ids: { type: array, maxItems: 1000, items: { type: string } }
                 own: { type: boolean, description: "Go by the imports of the token's subject. With no ids, list the items that somebody has given to another parent." }
+                marks: { type: array, maxItems: 1000, items: { type: string }, description: "With no ids, list the stored records whose ids have 32 hexadecimal digits, and begin with one of these." }
       responses:
         "200":
           description: The records, by id. One may be left out if nobody else has written to it, or the space lacks it.
@@ -247,6 +248,8 @@ paths:
                         borrowed: { type: boolean, description: All the values are from the imports of other subjects. }
                   formerSpaces: { type: object, additionalProperties: { type: array, items: { type: string } }, description: "With `own`, the other spaces that each record has been in, by its id." }
                   gone: { type: integer, description: "With no ids, how many records with ids of 32 hexadecimal digits have moved away or been erased." }
+                  marked: { type: array, items: { type: string }, description: "The ids that `marks` asks for, if `allMarked` is set." }
+                  allMarked: { type: boolean, description: "An import of release 0.5 or later has made every record with such an id, at this version." }
         default: *problem
 
   /v1/spaces/{space}/records/{collection}/{id}/erase:

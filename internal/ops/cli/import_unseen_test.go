@@ -103,6 +103,38 @@ func TestACellThatEqualsTheDefaultIsAChangeInAUnionOnlyIfItIsNew(t *testing.T) {
 	})
 }
 
+// counting returns a desk that counts its requests whose paths have an end.
+func (d importDesk) counting(end string) (importDesk, *atomic.Int32) {
+	var count atomic.Int32
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(d.client.URLs[0])))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, end) {
+			count.Add(1)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	d.Cleanup(front.Close)
+	d.client = admin.New(front.URL, "")
+	return d, &count
+}
+
+func TestNewRowsWithNoIDsFindTheirTwinsWithoutReadingTheCollection(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.succeed("a.csv", "title,notes\nTap,Old\nPump,Old\n", "2 records imported")
+		d.work(1, d.idOf("Tap"), map[string]any{"notes": "Mended"})
+		counted, pages := d.counting("/records/parts")
+		counted.succeed("a.csv", "title,notes\nHose,New\n", "1 record imported")
+		counted.succeed("a.csv", "name,notes\nTap,Old\n", "1 already there", "--map=name=title", "--twins=same")
+		if count := pages.Load(); count > 0 {
+			t.Errorf("%d pages were read", count)
+		}
+
+		t.Log("an earlier release's id has no mark")
+		d.writeAs(earlierRun, 1, lens.NamedOp{Op: "create", Collection: "parts", ID: strings.Repeat("a", 32), Set: map[string]any{"title": "Valve"}})
+		d.refuse("a.csv", "name\nValve\n", "a heading or a field has changed", "--map=name=title")
+	})
+}
+
 // Each history is a scan of its space.
 func TestAnUpsertThatAddsItemsReadsNoHistory(t *testing.T) {
 	atDesk(t, func(d importDesk) {
@@ -114,16 +146,7 @@ func TestAnUpsertThatAddsItemsReadsNoHistory(t *testing.T) {
 			return all
 		}
 		d.upsert(rows(""), 0)
-		var histories atomic.Int32
-		proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(d.client.URLs[0])))
-		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Path, "/history") {
-				histories.Add(1)
-			}
-			proxy.ServeHTTP(w, r)
-		}))
-		defer front.Close()
-		d.client = admin.New(front.URL, "")
+		d, histories := d.counting("/history")
 		d.succeed("a.ndjson", rows(`{"label":"Drain"}`), "3 updated", "--upsert")
 		if count := histories.Load(); count > 0 {
 			t.Errorf("%d histories were read", count)

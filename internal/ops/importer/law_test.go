@@ -20,7 +20,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many seeds each law of imports is played with")
+var (
+	seeds     = flag.Uint64("seeds", 12, "how many seeds each law of imports is played with")
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the laws of nightly upserts")
+)
 
 type object = map[string]any
 
@@ -43,15 +46,19 @@ func startNode(t *testing.T, migrations ...string) *admin.Client {
 	return client
 }
 
+func sourceOf(rows []object) importer.Source {
+	var file []byte
+	for _, row := range rows {
+		file = append(file, show(row)+"\n"...)
+	}
+	return importer.NDJSON(&importer.File{SectionReader: io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file)))})
+}
+
 // run imports rows, and returns why each bad one is bad, by its index.
 func (d *desk) run(rows []object, upsert bool) (importer.Counts, map[int]error) {
-	var file bytes.Buffer
-	for _, row := range rows {
-		must.Do(d, json.NewEncoder(&file).Encode(row))
-	}
 	im, bad := d.Import, map[int]error{}
 	im.Upsert, im.Bad = upsert, func(line int, reason error) { bad[line-1] = reason }
-	counts, err := im.Run(d.Context(), importer.NDJSON(&importer.File{SectionReader: io.NewSectionReader(bytes.NewReader(file.Bytes()), 0, int64(file.Len()))}))
+	counts, err := im.Run(d.Context(), sourceOf(rows))
 	must.Do(d, err)
 	return counts, bad
 }

@@ -52,6 +52,8 @@ type office struct {
 	overwritten map[string]bool
 	// worked has the names of the things that have ever had work in them or below them.
 	worked map[string]bool
+	// upsets is nil if every import runs alone, and to its end.
+	upsets *rand.Rand
 }
 
 func (o *office) itemsOf(parent *thing, kind string) []*thing {
@@ -276,6 +278,9 @@ func (o *office) night(number int) {
 			o.Fatalf("%s was not reported", show(mistaken[at]))
 		}
 	}
+	if o.upsets != nil {
+		o.upset(rows, o.upsets)
+	}
 	if _, bad := o.run(rows, true); len(bad) > 0 {
 		o.Fatalf("night %d has the bad rows %v: %s", number, bad, show(rows))
 	}
@@ -296,20 +301,28 @@ func (o *office) night(number int) {
 }
 
 func TestNightlyUpsertsMakeTheRecordsEqualTheFileAndTouchNothingElse(t *testing.T) {
-	playNights(t, false)
+	playNights(t, habits{})
 }
 
-func TestNightlyUpsertsOverwriteNoTechniciansWorkUnseen(t *testing.T) { playNights(t, true) }
+func TestNightlyUpsertsOverwriteNoTechniciansWorkUnseen(t *testing.T) {
+	playNights(t, habits{isShared: true})
+}
 
-func playNights(t *testing.T, isShared bool) {
+// habits say whether technicians write what the file has, and whether each night's import is first killed or run twice at once.
+type habits struct{ isShared, hasUpsets bool }
+
+func playNights(t *testing.T, h habits) {
 	t.Parallel()
 	client := startNode(t, jobsMigration, secretsMigration)
 	must.Get(client.PublishRules(t.Context(), model.File{Name: "rules.yaml", Source: "version: 1\nrules: [{name: count, collection: jobs, valid: count != -1}]"}))
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			im := importer.Import{Client: client, Version: 1, Collection: "jobs", Space: fmt.Sprint("office", seed, ":jobs")}
-			o := &office{desk: desk{T: t, Import: im, isShared: isShared, Rand: rand.New(rand.NewPCG(seed, 0))}, worked: map[string]bool{}}
+			o := &office{desk: desk{T: t, Import: im, isShared: h.isShared, Rand: rand.New(rand.NewPCG(seed, 0))}, worked: map[string]bool{}}
+			if h.hasUpsets {
+				o.upsets = rand.New(rand.NewPCG(seed, 1))
+			}
 			for range 3 {
 				o.add("jobs", nil)
 			}

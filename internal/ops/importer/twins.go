@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -95,14 +96,18 @@ func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) er
 			marks, lacked[id] = append(marks, id[:model.MarkDigits]), it.marks[0]
 		}
 	}
-	if marks != nil && space.byMark == nil {
+	slices.Sort(marks)
+	if marks = slices.Compact(marks); marks != nil && space.byMark == nil {
 		space.twins = twins{byMark: map[string][]string{}, hasRow: map[string]bool{}, isSought: map[string]bool{}, isKnown: map[string]bool{}}
-		if err := r.loadTwins(ctx, space); err != nil {
+		isDone, err := r.askTwins(ctx, space, marks)
+		if err == nil && !isDone {
+			err = r.loadTwins(ctx, space)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	slices.Sort(marks)
-	for some := range slices.Chunk(slices.DeleteFunc(slices.Compact(marks), func(mark string) bool { return space.isSought[mark] }), model.MaxIDs) {
+	for some := range slices.Chunk(slices.DeleteFunc(marks, func(mark string) bool { return space.isSought[mark] }), model.MaxIDs) {
 		ids, err := r.Client.Marked(ctx, space.name, r.Collection, r.Version, some)
 		if err != nil {
 			return err
@@ -116,6 +121,25 @@ func (r *run) seekTwins(ctx context.Context, space *spaceState, rows []*item) er
 		}
 	}
 	return nil
+}
+
+// askTwins has the space find the stored twins of the source's last rows, if those are few, and reports whether it could.
+// To count the unknown records, [twins.isKnown] must have every stored one.
+func (r *run) askTwins(ctx context.Context, space *spaceState, marks []string) (isDone bool, _ error) {
+	if !r.isLastWindow || len(marks) > model.MaxIDs {
+		return false, nil
+	}
+	answer, err := r.Client.Imported(ctx, space.name, r.Collection, r.Version, model.AskImported{IDs: []string{}, Marks: marks})
+	if _, isRefused := errors.AsType[*model.Problem](err); isRefused { // as by release 0.4, which does not know the key
+		return false, nil
+	} else if err != nil || !answer.AllMarked || answer.Gone > 0 && r.ignoresColumns() {
+		return false, err
+	}
+	for _, id := range answer.Marked {
+		mark := id[:model.MarkDigits]
+		space.byMark[mark], space.isKnown[id] = append(space.byMark[mark], id), true
+	}
+	return true, nil
 }
 
 func (r *run) loadTwins(ctx context.Context, space *spaceState) error {

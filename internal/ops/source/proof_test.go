@@ -42,10 +42,10 @@ func TestARewriteAfterTheSnapshotDeletesNothing(t *testing.T) {
 	}
 	watcher := connect("")
 	blocks := func(conn *pgx.Conn) {
-		w.awaits(1, func() any {
+		w.awaits(true, func() any {
 			var count int
 			must.Do(t, watcher.QueryRow(t.Context(), waitsFor, int32(conn.PgConn().PID())).Scan(&count))
-			return count
+			return count == 1 || w.hasHeard("waiting to read the tables") // the copy waits only briefly for a lock, which a busy test can miss
 		})
 	}
 	// PostgreSQL waits twice, for the transactions that are open at the start of each wait.

@@ -164,11 +164,13 @@ func (w *world) Stands(source.Status) {}
 
 func (w *world) hears(part string) {
 	w.Helper()
-	w.awaits(true, func() any {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		return strings.Contains(strings.Join(w.said, "\n"), part)
-	})
+	w.awaits(true, func() any { return w.hasHeard(part) })
+}
+
+func (w *world) hasHeard(part string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return strings.Contains(strings.Join(w.said, "\n"), part)
 }
 
 func (w *world) source() *source.Source {

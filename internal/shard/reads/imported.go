@@ -24,6 +24,7 @@ var Imported = define("imported", func(s *scene) (model.Imported, *model.Problem
 		return answer, nil
 	} else if len(s.IDs) == 0 && s.Importer == nil {
 		answer.Gone = s.countGone()
+		answer.Marked, answer.AllMarked = s.findMarked()
 	} else if len(s.IDs) == 0 && s.table.Link != nil {
 		space.addReparented(answer.Records)
 	}
@@ -173,6 +174,29 @@ func (s *scene) countGone() (count int) {
 		}
 	}
 	return count
+}
+
+// findMarked returns the made ids that begin with some marks, unless any id may lack its record's mark. Before release 0.5 an import left
+// that out, and another version can give the same row another one. It reads no record through its lenses.
+func (s *scene) findMarked() (ids []string, areAllMarked bool) {
+	if len(s.Marks) == 0 {
+		return nil, false
+	}
+	isSought := lens.SetOf(s.Marks)
+	for id, record := range s.Sweep(s.table.Slot) {
+		isFromMarkingRun := func(c lens.Cell) bool {
+			return c.Position == record.CreatedAt() && c.Version == s.Version && strings.HasPrefix(c.Author, lens.SayingPrefix)
+		}
+		if !model.IsMadeID(id) || !record.Exists() {
+			continue
+		} else if !slices.ContainsFunc(record.Cells, isFromMarkingRun) {
+			return nil, false
+		} else if isSought[id[:model.MarkDigits]] {
+			s.use(weigh(id))
+			ids = append(ids, strings.Clone(id))
+		}
+	}
+	return ids, true
 }
 
 // An importedSpace has the records of a scene as imports alone would leave them.

@@ -60,7 +60,7 @@ type Question struct {
 	Importer *string `json:",omitempty"`
 	// Revert is what [RevertPlan] is to plan.
 	Revert *model.Revert `json:",omitempty"`
-	// IDs and Marks are those that [Known] is asked about.
+	// IDs and Marks are those that [Known] or [Imported] is asked about.
 	IDs, Marks []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.
 	Deleted, Bases bool

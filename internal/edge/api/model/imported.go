@@ -25,6 +25,8 @@ type AskImported struct {
 	// Own asks for the bases of the token's subject, and not for those that all imports share. With no ids, it asks for the items of a
 	// list that somebody has given to another parent.
 	Own bool `json:"own,omitempty"`
+	// Marks, with no ids, asks for [Imported.Marked].
+	Marks []string `json:"marks,omitempty"`
 }
 
 // Imported answers [AskImported] with what imports have written. It leaves out a record that nobody else has written to, or that the space lacks.
@@ -36,6 +38,10 @@ type Imported struct {
 	FormerSpaces map[string][]string `json:"formerSpaces,omitempty"`
 	// Gone answers a question with no ids. It counts the records that have moved away or been erased, and whose ids an import may have made.
 	Gone int `json:"gone,omitempty"`
+	// Marked has the made ids of the stored records that begin with any of some marks. It is given only if AllMarked, which says that
+	// every such id begins with the mark that its record's first values have at this version.
+	Marked    []string `json:"marked,omitempty"`
+	AllMarked bool     `json:"allMarked,omitempty"`
 }
 
 // An ImportedRecord is a record as the writes of imports alone would leave it.
