@@ -1863,3 +1863,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A kept reference fetched its file, and a copied one never got it](kept-reference-fetches-its-file.md)
 - [The source counts additions twice in a sum's column that is dropped and added again](source-counts-twice-in-a-column-that-is-added-again.md)
 - [`--twins same` brings back an erased row that release 0.3 or 0.4 imported](twins-same-brings-back-an-erased-row-of-release-04.md)
+- [A delete hid records that its device had not been sent, with no conflict](delete-hides-records-that-its-device-was-never-sent.md)
+- [A hidden value was overwritten with no conflict, once its hiding was lifted or if it had a formula](hidden-value-is-overwritten-once-the-hiding-is-lifted.md)

@@ -33,6 +33,8 @@ type Scopes struct {
 	// unclear are the stored tables that go to nobody, since they could go with any of several parents.
 	unclear []schema.Slot
 	formers func() []formerScopes
+	// everHidden has the slots that these rules, or any before them, have hidden.
+	everHidden map[schema.Slot]bool
 }
 
 // A Label is one value that one match gives. The one label of `match: all` has no value.
@@ -85,11 +87,16 @@ func NewScopes(t *lens.Translator) (*Scopes, error) {
 		return s, err
 	}
 	s.noteBorrowings()
-	s.formers = sync.OnceValue(s.compileFormers)
-	if err := s.addHidings(); err != nil {
+	if err := s.addPast(); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+// addPast adds what follows from all the rules that have been published.
+func (s *Scopes) addPast() error {
+	s.formers = sync.OnceValue(s.compileFormers)
+	return s.addHidings()
 }
 
 // labelling compiles as much of some rules as gives records their labels.

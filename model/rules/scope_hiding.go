@@ -54,6 +54,7 @@ func rulesFiles(catalog *schema.Catalog) (files []rulesFile) {
 }
 
 func (s *Scopes) addHidings() error {
+	s.everHidden = map[schema.Slot]bool{}
 	for _, file := range rulesFiles(s.t.Catalog()) {
 		former := s.hidings
 		s.hidings = nil
@@ -68,6 +69,11 @@ func (s *Scopes) addHidings() error {
 		for _, h := range former {
 			if h = s.leftOf(h, file, own); len(h.fields) > 0 {
 				s.hidings = append(s.hidings, h)
+			}
+		}
+		for _, h := range s.hidings {
+			for _, slot := range h.slots {
+				s.everHidden[slot] = true
 			}
 		}
 	}

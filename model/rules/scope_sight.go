@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -12,12 +13,90 @@ func (a *Audience) Holds(key lens.Key, read func(lens.Key) *lens.Record) bool {
 	return a.shares(a.scopes.labelsOf(a.scopes.lineageOf(key, read)))
 }
 
-// MayHide reports whether a slot is hidden from any token.
-func (s *Scopes) MayHide(slot schema.Slot) bool {
-	for i := range s.hidings {
-		if slices.Contains(s.hidings[i].slots, slot) {
-			return true
+// A Sight says what the rules may have kept from a writer when she made an edit. That may have been under another token, and other rules.
+type Sight struct{ scopes *Scopes }
+
+// newSight returns nil if no rules have ever had scopes. scopes are those of the present rules, or nil.
+func newSight(t *lens.Translator, scopes *Scopes) (*Sight, error) {
+	if scopes != nil {
+		return &Sight{scopes}, nil
+	} else if !slices.ContainsFunc(t.Catalog().Entries(), func(e schema.Entry) bool { return e.Rules.HasScopes() }) {
+		return nil, nil
+	}
+	scopes = &Scopes{t: t}
+	return &Sight{scopes}, scopes.addPast()
+}
+
+// MayHaveHidden reports whether any rules have hidden a slot from any token.
+func (s *Sight) MayHaveHidden(slot schema.Slot) bool { return s != nil && s.scopes.everHidden[slot] }
+
+// A Reader is a subject whose device has read a space as far as a cursor.
+type Reader struct {
+	Tenures Tenures
+	// Part is that of her present token, or nil if that holds the whole space.
+	Part *Audience
+	// Time is that of the cursor, in Unix milliseconds.
+	Cursor, Time uint64
+}
+
+// WasSent reports whether her device had a record at the cursor: her present token gives it, and so did the leases that she had then.
+// then returns a record as it was there, or nil.
+func (s *Sight) WasSent(r Reader, key lens.Key, then func(lens.Key) *lens.Record) bool {
+	p := past{leases: r.Tenures.Leases()}
+	p.met, p.metBy = r.Tenures.Met()
+	scopes := s.scopesAt(&p, r.Time)
+	_, cameBeforeScopes := p.leases[BeforeScopes]
+	hadAll := !p.hasHadAPart() || r.had(&p, WholeSpace, r.Part == nil) || cameBeforeScopes && r.Time < s.scopes.began()
+	if r.Part == nil && (hadAll || scopes.tables == nil) {
+		return true
+	}
+	line := scopes.lineageOf(key, then)
+	if len(line) == 0 || scopes.tables[line[len(line)-1].Table] == nil {
+		return false
+	}
+	root := line[len(line)-1]
+	labels, _ := scopes.Place(nil, root.Key, root.Record, int64(r.Time))
+	if r.Part != nil {
+		hers := scopes.labelsFor(r.Part.claims)
+		labels = slices.DeleteFunc(labels, func(l Label) bool { return !slices.Contains(hers, l) })
+	}
+	return slices.ContainsFunc(labels, func(l Label) bool { return hadAll || r.had(&p, scopes.leaseKey(l), r.Part != nil) })
+}
+
+// scopesAt returns the scopes under which a subject may have read the space as it was at a time.
+func (s *Sight) scopesAt(p *past, time uint64) *Scopes {
+	scopes := s.scopes
+	for _, former := range s.scopes.formers() {
+		for _, lease := range p.leases {
+			if time < uint64(former.next.Time) && lease.Revision != 0 && p.precedes(lease, former.next) {
+				scopes = former.Scopes
+			}
 		}
 	}
-	return false
+	return scopes
+}
+
+// began returns when the first rules with scopes were published.
+func (s *Scopes) began() uint64 {
+	entries := s.t.Catalog().Entries()
+	return uint64(entries[slices.IndexFunc(entries, func(e schema.Entry) bool { return e.Rules.HasScopes() })].Time)
+}
+
+// hasHadAPart reports whether she has had a lease on any label. Only their keys are odd.
+func (p *past) hasHadAPart() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(p.leases)), func(key uint64) bool { return key&1 == 1 })
+}
+
+// had reports whether she had a lease when she read as far as the cursor. One that began just there may have come after her edit, unless it was her first.
+func (r Reader) had(p *past, key uint64, isPresent bool) bool {
+	lease := p.leaseOf(key, isPresent, false)
+	if lease.Until <= r.Time || lease.Position != r.Cursor {
+		return lease.Until > r.Time && lease.Position < r.Cursor
+	}
+	for _, other := range p.leases {
+		if other.Position != 0 && other != p.leases[key] {
+			return false
+		}
+	}
+	return true
 }

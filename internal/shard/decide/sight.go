@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/rules"
 )
 
 // A cursor says how far its writer had read in a space. It covers only what she could read there: no record that was outside her part,
@@ -24,7 +24,7 @@ func (w *work) narrowSight(e *edit) {
 			except(op, lens.Exception{})
 		}
 		for j := range op.Writes {
-			if write := &op.Writes[j]; (hadYetToArrive || w.mayHaveBeenHidden(write)) && w.hasStaleBase(op, write) {
+			if write := &op.Writes[j]; hadYetToArrive && w.hasStaleBase(op, write) || w.mayHaveBeenHidden(op, write) {
 				except(op, lens.Exception{Slot: write.Slot, NoCursor: true})
 			}
 		}
@@ -42,20 +42,20 @@ func except(op *lens.Op, x lens.Exception) {
 
 // hasStaleBase reports whether the base of a write is not the present value. If it is, it would vouch for more than the cursor does.
 func (w *work) hasStaleBase(op *lens.Op, write *lens.Write) bool {
-	t := w.tx.Translator()
-	slot := t.Slot(write.Slot)
-	return slot != nil && write.Base != "" && w.marks.Exists(op.Key) &&
-		write.Base.Apply(write.Value) != lens.Encoded(t.FoldField(slot, w.marks.Cells(op.Key).Cells)[slot.Index].Value)
+	return write.Base != "" && w.marks.Exists(op.Key) && w.differsFromBase(write, w.marks.Cells(op.Key))
 }
 
-// mayHaveBeenHidden reports whether the base of a write is what a field shows while it is hidden. The token that sends the write may not
-// be the one under which it was made, so the guards cannot tell.
-func (w *work) mayHaveBeenHidden(write *lens.Write) bool {
-	if w.book.Scopes == nil || write.Base == "" || write.Increment || !w.book.Scopes.MayHide(write.Slot) {
-		return false
-	}
-	base := write.Base.Apply(write.Value)
-	return base == value.Null || base == lens.Encoded(w.tx.Translator().Slot(write.Slot).Initial())
+func (w *work) differsFromBase(write *lens.Write, record *lens.Record) bool {
+	t := w.tx.Translator()
+	slot := t.Slot(write.Slot)
+	return slot != nil && record != nil && write.Base.Apply(write.Value) != lens.Encoded(t.FoldField(slot, record.Cells)[slot.Index].Value)
+}
+
+// mayHaveBeenHidden reports whether a write is to a field that some rules have hidden, and its base is not what that held at its cursor.
+// The token and the rules of now may not be those under which it was made, so the guards cannot tell.
+func (w *work) mayHaveBeenHidden(op *lens.Op, write *lens.Write) bool {
+	return !write.Increment && w.book.Sight.MayHaveHidden(write.Slot) && w.hasStaleBase(op, write) &&
+		w.differsFromBase(write, w.recordAt(op.Key, op.Seen.Cursor.Position))
 }
 
 // wasWithheld reports whether a record existed at an op's cursor, and its author could not read it there.
@@ -70,14 +70,19 @@ func (w *work) hadYetToArrive(op *lens.Op, key lens.Key) bool {
 
 func (w *work) wasOutOfPart(op *lens.Op, key lens.Key) bool {
 	cursor := op.Seen.Cursor.Position
-	if !w.isGuarded() || w.guarding.guard == nil || !w.marks.Exists(key) || w.marks.Cells(key).CreatedAt() > cursor {
+	if w.book.Sight == nil || !w.marks.Exists(key) || w.marks.Cells(key).CreatedAt() > cursor {
 		return false
+	}
+	var part *rules.Audience
+	if w.isGuarded() && w.guarding.guard != nil {
+		part = w.guarding.guard.Audience
 	}
 	then := func(key lens.Key) *lens.Record { return w.recordAt(key, cursor) }
 	if op.Program {
-		return !w.guarding.guard.MayLookUp(key, then)
+		return part != nil && !part.MayLookUp(key, then)
 	}
-	return !w.guarding.guard.Holds(key, then)
+	time := history{w}.timeOf(key, &rules.PastStep{Stamp: lens.Stamp{Position: cursor, Time: w.now}})
+	return !w.book.Sight.WasSent(rules.Reader{Tenures: tenures{w}, Part: part, Cursor: cursor, Time: time}, key, then)
 }
 
 // recordAt returns a record as it was at a position, in whichever space. If its history no longer tells, it is returned as it is now.

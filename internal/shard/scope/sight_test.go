@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -93,5 +94,85 @@ func TestToHideAFieldEndsNoConflictAmongThoseWhoSeeIt(t *testing.T) {
 	r.device("ana", map[string]any{"role": "supervisor"}).apply(func(op *lens.Op) { overNothing(op); op.Seen.Cursor.Position = read }, `update jobs j {"price": 5}`)
 	if got := r.losers("jobs", "j"); !slices.Equal(got, []string{"dispatcher"}) {
 		t.Errorf("the losers are %v", got)
+	}
+}
+
+const noScopes = "{version: 2, rules: []}"
+
+func TestACursorDoesNotCoverAFieldThatEarlierRulesHid(t *testing.T) {
+	for _, rules := range []string{byAssignee, noScopes} {
+		r := newRig(t, machine.Config{})
+		r.dispatch(`create jobs j {"assignee": "ana", "price": 917}`)
+		r.publish(rules)
+		ana := r.wholeDevice()
+		ana.subject = "ana"
+		ana.apply(overNothing, `update jobs j {"price": 5}`)
+		if got := r.losers("jobs", "j"); !slices.Equal(got, []string{"dispatcher"}) {
+			t.Errorf("under %s, the losers are %v", rules, got)
+		}
+	}
+}
+
+func TestACursorCoversAHiddenFieldOnlyIfTheBaseIsWhatThatHeld(t *testing.T) {
+	for base, want := range map[value.Raw][]string{encoded(80): {"dispatcher"}, encoded(917): nil} {
+		r := newRig(t, machine.Config{})
+		r.dispatch(`create jobs j {"assignee": "ana", "price": 917}`)
+		over := func(op *lens.Op) { op.Writes[0].Base = value.MakeDiff(base, op.Writes[0].Value) }
+		r.device("ana", map[string]any{"role": "supervisor"}).apply(over, `update jobs j {"price": 5}`)
+		if got := r.losers("jobs", "j"); !slices.Equal(got, want) {
+			t.Errorf("over the base %v, the losers are %v", base.Decode(), got)
+		}
+	}
+}
+
+func encoded(n float64) value.Raw { return must.Get(value.Encode(n)) }
+
+func TestADeleteHasSeenOnlyWhatItsDeviceHadBeenSent(t *testing.T) {
+	readings := func(scope string) string { return byAssignee + "  - {collection: readings, " + scope + "}\n" }
+	const byCrew = "match: [{record: text, token: auth.crews}]"
+	crews := func(names ...any) map[string]any { return map[string]any{"crews": names} }
+	for name, since := range map[string]func(*rig, *device){
+		"she joins its crew":      func(_ *rig, ana *device) { ana.signIn(crews("red", "blue")) },
+		"she is given the whole":  func(_ *rig, ana *device) { ana.claims = "" },
+		"the scope is widened":    func(r *rig, _ *device) { r.publish(readings("match: all")) },
+		"the scopes are given up": func(r *rig, ana *device) { r.publish(noScopes); ana.claims = "" },
+	} {
+		for _, downloadsFirst := range []bool{false, true} {
+			r := newRig(t, machine.Config{})
+			r.publish(readings(byCrew))
+			ana := r.device("ana", crews("red"))
+			r.dispatch(`create jobs other {"assignee": "ana"}`)
+			ana.sync()
+			for _, crew := range []string{"red", "blue"} {
+				r.dispatch(`create jobs `+crew+` {"assignee": "ana"}`, `create readings `+crew+` {"job_id": "`+crew+`", "text": "`+crew+`"}`)
+			}
+			ana.sync()
+			read := r.head()
+			if since(r, ana); downloadsFirst && ana.claims == "" {
+				ana.hasHadAll()
+			} else if downloadsFirst {
+				ana.sync()
+			}
+			for job, want := range map[string][]string{"red": nil, "blue": {"dispatcher"}} {
+				ana.apply(func(op *lens.Op) { op.Seen.Cursor.Position = read }, `delete jobs `+job)
+				if got := r.losers("jobs", job); !slices.Equal(got, want) {
+					t.Errorf("%s (downloads first: %v): the delete of %q has the losers %v", name, downloadsFirst, job, got)
+				}
+			}
+		}
+	}
+}
+
+func TestADeleteHasNotSeenARecordThatHadLeftDevicesByItsTime(t *testing.T) {
+	for until, want := range map[string][]string{"2001-01-01T00:00:00Z": {"dispatcher"}, "2201-01-01T00:00:00Z": nil} {
+		r := newRig(t, machine.Config{})
+		r.publish(byAssignee + "  - {collection: readings, match: all, until: 'timestamp(text)'}\n")
+		r.dispatch(`create jobs j {"assignee": "ana"}`, `create readings r {"job_id": "j", "text": "`+until+`"}`)
+		ana := r.device("ana", nil)
+		ana.sync()
+		ana.apply(func(*lens.Op) {}, `delete jobs j`)
+		if got := r.losers("jobs", "j"); !slices.Equal(got, want) {
+			t.Errorf("until %s, the losers are %v", until, got)
+		}
 	}
 }

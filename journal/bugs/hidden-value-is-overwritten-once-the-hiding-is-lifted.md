@@ -1,0 +1,12 @@
+# A hidden value was overwritten with no conflict, once its hiding was lifted or if it had a formula
+
+**Who found it.** An independent test of the core and its promises, by a model. Release 0.4 has it too.
+
+**How it showed.** A technician whose tablet hid a price of 917 entered 50 offline. If the office lifted the hiding before her edit arrived, it replaced the 917 with no conflict. So it did for a hidden total that showed a formula's result in its place.
+
+**The cause.** A cursor does not cover a field that was hidden. The leader guessed at that in two narrow ways: it asked only the present rules, and it knew only null and the default as what a hidden field shows.
+
+**The fix.** Any slot that any rules have ever hidden counts. And the leader no longer lists what a hidden field may show. It asks whether the write's base is what the field held at the write's cursor, which is false for every stand-in.
+It costs one look at the record's history for a write to such a slot whose base is not the present value.
+
+**The tests** are `TestACursorDoesNotCoverAFieldThatEarlierRulesHid` and `TestACursorCoversAHiddenFieldOnlyIfTheBaseIsWhatThatHeld`.
