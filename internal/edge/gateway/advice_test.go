@@ -20,10 +20,19 @@ func TestADeviceThatHasLongWaitedIsToldToBeQuiet(t *testing.T) {
 		must.Do(t, s.Cluster.Close())
 	}
 	d.send(&wire.Push{Runs: []wire.Run{run(crew, 1, 5, create("a", "Valve"))}})
-	time.Sleep(600 * time.Millisecond)
-	d.send(&wire.Ping{})
-	if d.awaitPace(func(pace *wire.Pace) bool { return pace.Quiet > 0 }).Spread != 0 {
-		t.Error("a node with one device asks it to stay away")
+	// It counts its wait from when it has read the push, which may be late.
+	for d.send(&wire.Ping{}); ; {
+		switch frame := d.nextWhole().(type) {
+		case *wire.Pong:
+			time.Sleep(100 * time.Millisecond)
+			d.send(&wire.Ping{})
+		case *wire.Pace:
+			if frame.Spread != 0 {
+				t.Fatal("a node with one device asks it to stay away")
+			} else if frame.Quiet > 0 {
+				return
+			}
+		}
 	}
 }
 
