@@ -13,5 +13,6 @@ The note has the list's mark and the erased id, and no value. It is a row that r
 
 **Cost.** A row that adds such items to an existing record asks once for each list and space. If an item had an id in the file, its erasure now also makes later items with none bad, until `--twins new`.
 An erasure that release 0.4 made has left no note, and a former space that the token may not read is passed over.
+Such an erasure kept the item's table and id, but not its parent. The only safe rule would make every row bad that adds an item with no id to that list, in any record of the space, and its cure of `--twins new` would bring the item back as well. It was not built. The script is `lab/open/office/item-that-04-erased-is-made-again.mjs`.
 
 **Review.** An independent test, by a model, saw the note outlast a backup with a restore, and a split. It found [a history read for each row](upsert-reads-a-history-for-each-row-that-adds-an-item.md), and [a gap in unions](upsert-into-a-union-takes-every-list-for-the-last-sources.md). After one entry of a plain list is erased, a row that adds any value there is bad as a whole until `--twins new`, since a plain value can have no id.

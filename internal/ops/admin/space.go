@@ -61,8 +61,7 @@ func (c *Client) LiveAndDeleted(ctx context.Context, space, collection string, v
 	return func(yield func(model.Document, error) bool) {
 		for _, deleted := range []bool{false, true} {
 			for after := new(string); after != nil; {
-				path := fmt.Sprintf("%s?version=%d&deleted=%t&after=%s", spacePath(space, "records", collection), version, deleted, url.QueryEscape(*after))
-				page, err := Get[model.Records](ctx, c, path)
+				page, err := c.RecordsIf(ctx, space, collection, version, deleted, *after)
 				if err != nil {
 					yield(nil, err)
 					return
@@ -73,6 +72,12 @@ func (c *Client) LiveAndDeleted(ctx context.Context, space, collection string, v
 			}
 		}
 	}
+}
+
+// RecordsIf reads a page of the records that are deleted, or of those that are not.
+func (c *Client) RecordsIf(ctx context.Context, space, collection string, version uint32, deleted bool, after string) (model.Records, error) {
+	path := fmt.Sprintf("%s?version=%d&deleted=%t&after=%s", spacePath(space, "records", collection), version, deleted, url.QueryEscape(after))
+	return Get[model.Records](ctx, c, path)
 }
 
 // Records reads a page of a collection. after is "" or the Next of the page before.

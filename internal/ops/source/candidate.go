@@ -40,15 +40,6 @@ type candidate struct {
 	namesake string
 }
 
-// A fate is what becomes of a row whose record is not shown.
-type fate int
-
-const (
-	isReported fate = iota
-	isRemoved
-	staysWithParent
-)
-
 // readCandidates returns the records that some leads are to, parents first.
 func (r *session) readCandidates(ctx context.Context, found leads) (candidates []*candidate, _ error) {
 	if len(found) == 0 {
@@ -59,7 +50,7 @@ func (r *session) readCandidates(ctx context.Context, found leads) (candidates [
 	if err == nil {
 		err = r.loadAncestors(ctx, all, func(k key) values { return all[k].known() })
 	}
-	for _, kind := range []problemKind{restored, undecided, noRow} {
+	for _, kind := range []problemKind{restored, undecided, noRow, deleted} {
 		if err == nil {
 			lines[kind], err = r.details(ctx, kind, keys)
 		}
@@ -81,14 +72,14 @@ func (r *session) readCandidates(ctx context.Context, found leads) (candidates [
 	if err := inParallel(ctx, candidates, func(ctx context.Context, c *candidate) error { return c.setAside(r.readRecord(ctx, c)) }); err != nil {
 		return nil, err
 	}
-	parents := map[key]admin.Sighting{}
+	fates := fates{session: r, rows: all, leads: found, listed: lines[deleted], parents: map[key]admin.Sighting{}}
 	for _, c := range candidates {
 		if c.unread != nil {
 			continue
 		} else if c.Record != nil {
 			err = r.findNeighbour(ctx, c)
 		} else if c.shadow.Values[lifeOf] == live {
-			c.fate, err = r.fateOf(ctx, c.table, c.id, c.Sighting, all, parents)
+			c.fate, err = fates.of(ctx, c.table, c.id, c.Sighting)
 		}
 		if err := c.setAside(err); err != nil {
 			return nil, err
@@ -165,40 +156,6 @@ func (r *session) findNeighbour(ctx context.Context, c *candidate) error {
 	err = r.loadShadows(ctx, found, keys)
 	c.neighbour = found[keys[0]].Locators
 	return err
-}
-
-// fateOf removes a child's row only if the child has been deleted, has left the version, or is hidden with another whose row is removed.
-// A record that is merely missing may have been lost.
-func (r *session) fateOf(ctx context.Context, t *table, id string, seen admin.Sighting, rows shadows, parents map[key]admin.Sighting) (fate, error) {
-	removal := isReported
-	if t.parent == nil {
-		return isReported, nil
-	} else if t.writesBack() && seen.Absence != admin.Missing {
-		removal = isRemoved
-	}
-	if seen.Absence == admin.Deleted {
-		return removal, nil
-	}
-	k := key{t.parent.name, rows[key{t.name, id}].Values.text(parentOf)}
-	parent, isKnown := parents[k]
-	if !isKnown && k.id != "" {
-		var err error
-		if parent, err = r.look(ctx, seen.Space, t.parent, k.id); err != nil {
-			return isReported, err
-		}
-	}
-	if parents[k] = parent; seen.Absence == admin.Erased {
-		return removal, nil
-	} else if parent.Record != nil && seen.Absence == admin.Hidden { // with some other record, or its parent has just been restored
-		return isReported, nil
-	} else if parent.Record != nil || k.id == "" {
-		return removal, nil
-	}
-	above, err := r.fateOf(ctx, t.parent, k.id, parent, rows, parents)
-	if above == isRemoved {
-		return removal, err
-	}
-	return staysWithParent, err
 }
 
 // isUntranslated reports whether the record may have a stand-in for a column's field.

@@ -31,7 +31,7 @@ func (r *session) doChores(ctx context.Context) error {
 	}{
 		{&r.beaten, beatEvery, r.beat},
 		{&r.measured, measureEvery, r.measure},
-		{&r.checked, measureEvery, r.followAmendments},
+		{&r.checked, measureEvery, r.followCatalog},
 		{&r.mapped, mapEvery, r.checkTables},
 		{&r.released, mapEvery, r.releaseKept},
 		{&r.resumed, mapEvery, r.resumeWaiting},
@@ -102,13 +102,13 @@ func (r *session) checkTables(ctx context.Context) error {
 	return nil
 }
 
-// followAmendments compares every record with its row after a lens has been amended, since that changes views with no edit.
-func (r *session) followAmendments(ctx context.Context) error {
-	if !r.tables.writesBack() {
-		return nil
-	}
+// followCatalog learns of new merge rules. It compares every record with its row after a lens has been amended, since that changes views with no edit.
+func (r *session) followCatalog(ctx context.Context) error {
 	published, err := r.Client.Catalog(ctx)
-	if err != nil || published.Revision == r.state.Revision {
+	if err == nil {
+		err = r.followMerging(published.Entries, published.Revision)
+	}
+	if err != nil || !r.tables.writesBack() || published.Revision == r.state.Revision {
 		return err
 	}
 	amends := func(e schema.Entry) bool { return e.Revision > r.state.Revision && e.Amends() }

@@ -274,7 +274,7 @@ func (c *comparison) findAbsent(ctx context.Context, t *table, places []string, 
 		}
 		for _, k := range keys {
 			if !seen[k.id] {
-				c.leads.add(k, lead{Space: c.name})
+				c.leads.add(k, lead{Space: c.name, MayBeOlder: c.endsACopy && c.isNewToWriteBack(t)})
 			}
 		}
 	}

@@ -114,6 +114,8 @@ func (r *session) copyTables(ctx context.Context) error {
 	r.state.NewSums = nil
 	if err := r.compareAfterCopy(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
+	} else if err := r.findDeleted(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
+		return err
 	}
 	r.state.Signature, r.state.Marks, r.state.WrittenBack, r.state.IsCopied = r.tables.signature(), r.tables.marks(), r.tables.writtenBack(), true
 	r.state.Confirmed, r.state.Place, r.state.Copied, r.found = c.point, place{}, c.snapshot, nil

@@ -97,7 +97,10 @@ func (d *decision) decideInsertion() {
 	w := &write{candidate: d.candidate, verb: insert, values: values{lifeOf: live, spaceOf: d.Space}, columns: map[string]*string{}}
 	maps.Copy(w.columns, row.Removed)
 	for _, column := range t.used {
-		if column.path == "" {
+		if _, wasInRow := row.Removed[column.name]; column.path == "" {
+			continue
+		} else if wasInRow && !column.isWrittenBack { // a change to its field stays in the cluster
+			w.values[column.path] = row.Values[column.path]
 			continue
 		} else if d.isUntranslated(column) { // the column's default would come round, and replace what was entered
 			d.wait(d.whyUntranslated(column))
@@ -112,8 +115,13 @@ func (d *decision) decideInsertion() {
 	restorable := namesOf(t.restorable)
 	maps.DeleteFunc(w.columns, func(name string, _ *string) bool { return !slices.Contains(restorable, name) })
 	switch {
+	case t.parent == nil && !t.space.canName(d.Space): // it is compared again if it comes back
+		if row.Values[lifeOf] == nil && t.space.canName(d.lead.Space) {
+			d.wait(fmt.Sprintf("its record has no row, and has gone to %s, which --space %s cannot name. Move it back, or delete this line", d.Space, t.space.text))
+		}
+		return
 	case t.parent == nil:
-		if !t.space.canName(d.Space) || !d.locate(w) { // it is compared again if it comes back
+		if !d.locate(w) {
 			return
 		}
 	case t.shape.List == nil:

@@ -23,6 +23,10 @@ type lead struct {
 	Parent string `json:"parent,omitempty"`
 	// Fields names what edits are known to have changed, which may be the life, the space or the parent. It matters only for a row that is kept.
 	Fields []string `json:"fields,omitempty"`
+	// IsRemoval says that somebody's edit has taken the record out of the version, by a delete or past a filter.
+	IsRemoval bool `json:"isRemoval,omitempty"`
+	// MayBeOlder says that the record was absent when the source began to write it back, so its row may be newer than its delete.
+	MayBeOlder bool `json:"mayBeOlder,omitempty"`
 	// Misses counts the writes that found the row changed.
 	Misses int `json:"misses,omitempty"`
 }
@@ -31,6 +35,7 @@ type lead struct {
 func (a lead) then(b lead) lead {
 	return lead{
 		Space: cmp.Or(b.Space, a.Space), Parent: cmp.Or(b.Parent, a.Parent), Misses: max(a.Misses, b.Misses),
+		IsRemoval: a.IsRemoval || b.IsRemoval, MayBeOlder: a.MayBeOlder || b.MayBeOlder,
 		Fields: slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Fields, b.Fields)))),
 	}
 }
@@ -131,7 +136,7 @@ func (n *news) readEdit(data []byte, writer string, tables mapping) error {
 		}
 		l := lead{Space: n.space, Parent: op.Parent}
 		if n.own == "" {
-			l.Fields = t.namedBy(op.Change, edit.Origin)
+			l.Fields, l.IsRemoval = t.namedBy(op.Change, edit.Origin), op.Op == lens.Delete.String() && edit.Author != ""
 		}
 		n.leads.add(key{t.name, op.ID}, l)
 	}

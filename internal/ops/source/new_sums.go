@@ -14,20 +14,20 @@ func (r *session) noteNewSums() {
 	columns := map[string]columnID{}
 	for _, t := range r.tables {
 		for _, c := range t.used {
-			if !t.isSum(c.path) {
+			if c.path == "" {
 				continue
 			}
 			name := t.pathOf(c)
 			columns[name] = columnID{t.oid, int(c.number)}
-			former := r.state.SumColumns[name]
+			former := r.state.Columns[name]
 			isAdded := len(r.state.Fields) > 0 && !slices.Contains(r.state.Fields, t.fieldOf(c))
 			isReplaced := former.Table == t.oid && former != columns[name]
-			if (isAdded || isReplaced) && !slices.Contains(r.state.NewSums, name) {
+			if t.isSum(c.path) && (isAdded || isReplaced) && !slices.Contains(r.state.NewSums, name) {
 				r.state.NewSums = append(r.state.NewSums, name)
 			}
 		}
 	}
-	r.state.SumColumns = columns
+	r.state.Columns = columns
 }
 
 // A columnID outlasts a rename, and is never given to another column.

@@ -102,3 +102,16 @@ func TestASumsColumnThatIsAddedAgainCountsNothingTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestAFieldThatALaterVersionHasMadeASumIsOne(t *testing.T) {
+	w := newWorld(t)
+	w.sql("ALTER TABLE part DROP qty")
+	s := w.source()
+	s.WriteBack = nil
+	w.follow(s)
+	w.hears("following")
+	w.publishes("{version: 3, steps: [{alter: jobs.parts.qty, merge: sum}]}")
+	w.writes("d1:a", "update", "jobs.parts", "p1", fields{"qty": 30})
+	w.sql("ALTER TABLE part ADD qty int; UPDATE part SET qty = 30, sku = 'filled'")
+	w.shows("d1:a", "jobs.parts", "p1", fields{"sku": "filled", "qty": 30})
+}

@@ -132,6 +132,11 @@ func (p *planning) commit(ctx context.Context) error {
 	if err := p.tellOfShortSums(ctx, p.planned); err != nil {
 		return err
 	}
+	for _, s := range p.planned {
+		if s.was[lifeOf] == gone && p.tables.writesBackBelow(s.table) { // the feed does not name the children that come back with it
+			p.doubt(s.space)
+		}
+	}
 	p.state.Batches = p.batch.number
 	numbers := p.batch.numbers()
 	for name, span := range numbers {

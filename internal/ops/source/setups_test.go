@@ -217,3 +217,21 @@ func TestATableThatIsNoLongerFollowedLeavesThePublication(t *testing.T) {
 	w.selects("wo", "SELECT tablename FROM pg_publication_tables")
 	w.sql("ALTER TABLE part DROP CONSTRAINT part_pkey; UPDATE part SET qty = 3")
 }
+
+func TestAnotherTimeZoneCausesAComparison(t *testing.T) {
+	w := newWorld(t)
+	w.sql("CREATE TABLE sample (id text PRIMARY KEY, local timestamp); INSERT INTO sample VALUES ('s1', '2027-01-20 09:00')")
+	for zone, moment := range map[*time.Location]string{time.UTC: "09", must.Get(time.LoadLocation("America/New_York")): "14"} {
+		s := w.source()
+		s.Tables, s.Spaces, s.WriteBack, s.Zone = []string{"sample=samples"}, []string{"d1:a"}, nil, zone
+		stop := w.follow(s)
+		w.awaits(moment, func() any {
+			record, _, err := w.client.Record(t.Context(), "d1:a", "samples", "s1", 1)
+			must.Do(t, err)
+			at, _ := time.Parse(time.RFC3339, fmt.Sprint(record["local"]))
+			return at.UTC().Format("15")
+		})
+		w.awaits("t", func() any { return w.sql("SELECT (data::jsonb ->> 'isCopied')::boolean FROM shapeshift_source.state") })
+		stop()
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -54,11 +55,33 @@ func (s *step) changedSums() (paths []string) {
 
 // isSum reports whether a field merges as one. The table may be nil.
 func (t *table) isSum(path string) bool {
-	if t == nil {
-		return false
+	return t != nil && t.sums[path]
+}
+
+func (t *table) noteSums(merging *lens.Translator, version uint32) {
+	t.sums = map[string]bool{}
+	for _, f := range t.shape.Fields {
+		slot := merging.Slot(f.Slot) // a restore may have lost it
+		t.sums[f.Path] = slot != nil && merging.MergeRule(slot, version) == schema.MergeSum
 	}
-	f := t.shape.Field(path)
-	return f != nil && f.Merge == schema.MergeSum
+}
+
+// followMerging takes up the merge rules of a catalog, if that is another than the last.
+func (r *session) followMerging(entries []schema.Entry, revision uint64) error {
+	if r.merging.Catalog().Revision() == revision {
+		return nil
+	}
+	catalog, err := schema.Replay(entries)
+	if err == nil {
+		r.merging, err = lens.New(catalog)
+	}
+	if err != nil {
+		return refusal{err}
+	}
+	for _, t := range r.tables {
+		t.noteSums(r.merging, r.Version)
+	}
+	return nil
 }
 
 // tellOfShortSum also gives the line the row's new figures, so that it ends once the record has those.

@@ -27,6 +27,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -123,6 +124,8 @@ type session struct {
 	tables  mapping
 	catalog *schema.Catalog
 	version *schema.Version
+	// merging is of the latest catalog that the source has read.
+	merging *lens.Translator
 	back    writeBack
 	// quarantined has the spaces for which edits wait in the journal.
 	quarantined map[string]bool
@@ -207,7 +210,9 @@ func (r *session) prepare(ctx context.Context) error {
 	case r.state.Fingerprint != r.version.Fingerprint:
 		return refuse("this source began at another version than the cluster's %d. To start as new, drop the schema %s", r.Version, r.Name)
 	}
-	if r.tables, err = r.inspect(ctx); err != nil {
+	if r.merging, err = lens.New(r.catalog); err != nil {
+		return refusal{err}
+	} else if r.tables, err = r.inspect(ctx); err != nil {
 		return err
 	} else if err := r.carryOverNames(ctx); err != nil {
 		return err

@@ -89,8 +89,8 @@ type state struct {
 	IsCopied  bool     `json:"isCopied"`
 	// NewSums has the paths of the sums that have got a column, until a copy has noted that in each shadow.
 	NewSums []string `json:"newSums,omitempty"`
-	// SumColumns has, by path, the column of each sum.
-	SumColumns map[string]columnID `json:"sumColumns,omitempty"`
+	// Columns has, by path, the column of each field, since any may become a sum.
+	Columns map[string]columnID `json:"columns,omitempty"`
 	// Marks has, by collection, how each table stood at that copy.
 	Marks map[string]mark `json:"marks,omitempty"`
 	// WrittenBack has the collections that were written back at that copy.

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
 const (
@@ -160,7 +162,7 @@ func (r *session) updateLines(c *commit, decisions []*decision, waits []problem)
 			continue
 		}
 		if d.isDeleted {
-			lines = append(lines, problem{key: d.key, kind: deleted, reason: "its record has been deleted, or is not in the cluster. Restore the record, or delete the row"})
+			lines = append(lines, problem{key: d.key, kind: deleted, reason: d.whyAbsent()})
 		} else if d.Record != nil || d.write != nil {
 			ended[deleted] = append(ended[deleted], d.key)
 		}
@@ -177,6 +179,8 @@ func (r *session) updateLines(c *commit, decisions []*decision, waits []problem)
 		}
 		if d.isForgotten() {
 			d.shadow.Removed = nil
+			c.saveShadows(shadows{d.key: d.shadow}, []key{d.key})
+		} else if d.Absence == admin.Deleted && d.shadow.noteDeleted(d.table, d.Space) {
 			c.saveShadows(shadows{d.key: d.shadow}, []key{d.key})
 		}
 	}

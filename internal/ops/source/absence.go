@@ -1,0 +1,134 @@
+package source
+
+import (
+	"context"
+
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+)
+
+// This file is about the records that the source's version does not show.
+
+// A fate is what becomes of a row whose record is not shown.
+type fate int
+
+const (
+	isReported fate = iota
+	isRemoved
+	staysWithParent
+)
+
+// fates are worked out for one round of write-back.
+type fates struct {
+	*session
+	rows  shadows
+	leads leads
+	// listed has the rows that have a line of the kind deleted, and parents those records that have been read.
+	listed  map[key]string
+	parents map[key]admin.Sighting
+}
+
+// of removes a child's row only if the field has removed the child, or that is hidden with another whose row is removed.
+func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting) (fate, error) {
+	removal, own := isReported, key{t.name, id}
+	if t.parent == nil {
+		return isReported, nil
+	} else if t.writesBack() && f.mayBeRemoved(own, seen.Absence) {
+		removal = isRemoved
+	}
+	if seen.Absence == admin.Deleted {
+		return removal, nil
+	}
+	k := key{t.parent.name, f.rows[own].Values.text(parentOf)}
+	parent, isKnown := f.parents[k]
+	if !isKnown && k.id != "" {
+		var err error
+		if parent, err = f.look(ctx, seen.Space, t.parent, k.id); err != nil {
+			return isReported, err
+		}
+	}
+	if f.parents[k] = parent; seen.Absence == admin.Erased {
+		return removal, nil
+	} else if parent.Record == nil && k.id != "" {
+		above, err := f.of(ctx, t.parent, k.id, parent)
+		if above == isRemoved {
+			return removal, err
+		}
+		return staysWithParent, err
+	}
+	// It may be hidden with some other record, or its parent may have just been restored. A filter may hide it for the row's own values.
+	if seen.Absence == admin.Hidden && k.id != "" || seen.Absence == admin.Filtered && !f.leads[own].IsRemoval {
+		return isReported, nil
+	}
+	return removal, nil
+}
+
+// mayBeRemoved reports whether a record's absence can be the field's doing. One that is merely missing may have been lost.
+// One whose row may be newer than its delete is listed, and stays so until an edit removes it or an operator deletes its line.
+func (f *fates) mayBeRemoved(k key, why admin.Absence) bool {
+	_, isListed := f.listed[k]
+	isInDoubt := (isListed || f.leads[k].MayBeOlder) && !f.leads[k].IsRemoval && why != admin.Erased
+	return why != admin.Missing && !isInDoubt
+}
+
+// whyAbsent is the reason in a line of the kind deleted.
+func (c *candidate) whyAbsent() string {
+	if c.Absence == admin.Filtered {
+		return "a filter of the source's version hides its record, so nothing is written back to it"
+	}
+	return "its record has been deleted, or is not in the cluster. Restore the record, or delete the row"
+}
+
+// A create does not bring back a deleted record, and the cluster says so only if an edit has no other record. So the source must know of
+// each deleted one that has no row. It gives that the shadow of a deleted row, and a row with its id then restores it.
+
+// noteDeleted does so for a record in a space, unless the source knows of its id, and reports whether it has.
+func (s *shadow) noteDeleted(t *table, space string) bool {
+	if s.Values[lifeOf] != nil || len(s.Held) > 0 || t.parent == nil && !t.space.canName(space) {
+		return false
+	}
+	s.Values[lifeOf], s.Values[spaceOf] = gone, space
+	return true
+}
+
+// findDeleted is for the end of a copy. It notes the deleted records of the tables that no earlier copy of this release has had.
+func (r *session) findDeleted(ctx context.Context, spaces []string) error {
+	for _, t := range r.tables {
+		if _, wasCopied := r.state.Marks[t.shape.Name]; wasCopied && r.state.Signature != "" {
+			continue
+		}
+		for _, space := range spaces {
+			if err := r.findDeletedIn(ctx, space, t); err != nil && !r.mayPassOver(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *session) findDeletedIn(ctx context.Context, space string, t *table) error {
+	for after := new(string); after != nil; {
+		page, err := r.Client.RecordsIf(ctx, space, t.shape.Name, r.Version, true, *after)
+		if err != nil {
+			return err
+		}
+		var noted []key
+		keys, rows := t.keysOf(page.Records), shadows{}
+		if err := r.loadShadows(ctx, rows, keys); err != nil {
+			return err
+		}
+		for _, k := range keys {
+			if len(r.found[k]) == 0 && rows[k].noteDeleted(t, space) { // a live record in another space comes first
+				noted = append(noted, k)
+			}
+		}
+		if after = page.Next; len(noted) == 0 {
+			continue
+		}
+		c := r.begin()
+		c.saveShadows(rows, noted)
+		if err := c.do(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

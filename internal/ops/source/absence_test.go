@@ -1,0 +1,116 @@
+package source_test
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+const visits = "CREATE TABLE visit (id text PRIMARY KEY, job text, remark text); INSERT INTO visit VALUES ('v1', 'j1', 'Seen'), ('v2', 'j1', 'Seen')"
+
+func TestOnlyAnEditFromTheFieldRemovesARowPastAFilter(t *testing.T) {
+	w := newWorld(t)
+	w.sql("%s, ('v3', 'j1', 'Void'), ('v4', 'j1', 'Seen')", visits)
+	w.publishes(`{version: 3, steps: [{filter: visits, where: 'remark != "Void"'}]}`)
+	s := w.withVisits()
+	s.Version, s.Columns = 3, []string{"status=state"}
+	stop := w.follow(s)
+	w.hears("following")
+	w.sql("UPDATE visit SET remark = 'Void' WHERE id = 'v2'")
+	w.shows("d1:a", "visits", "v2", fields{"remark": "Void"})
+	w.writes("d1:a", "update", "visits", "v4", fields{"remark": "Void"})
+	w.selects("v1; v2; v3", "SELECT id FROM visit ORDER BY id")
+	stop()
+	w.sql("DELETE FROM shapeshift_source.problems")
+	w.sql("VACUUM FULL visit")
+	w.follow(s)
+	w.selects("v2 deleted; v3 deleted", problems)
+	w.selects("v1; v2; v3", "SELECT id FROM visit ORDER BY id")
+}
+
+func (w *world) startsAsNew() {
+	w.selects("0", "SELECT count(*) FROM pg_replication_slots WHERE active AND database = current_database()")
+	w.sql("DROP SCHEMA shapeshift_source CASCADE")
+	w.mu.Lock()
+	w.said = nil
+	w.mu.Unlock()
+	w.follow(w.source())
+	w.hears("following")
+}
+
+func TestARowRestoresADeletedRecordThatTheSourceHasNeverSeen(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	w.sql("DELETE FROM part; DELETE FROM wo WHERE id = 'j2'")
+	w.settles()
+	stop()
+	w.startsAsNew()
+	d := w.device(1)
+	must.Get(d.Space("d1:a").Create("jobs", "hers", fields{"title": "Leak"}))
+	must.Get(d.Space("d1:a").Delete("jobs", "hers"))
+	w.sync(d)
+	w.passes()
+	w.sql("INSERT INTO wo (id, title, crew) VALUES ('j2', 'Again', 'a'), ('hers', 'Ours', 'a'), ('j5', 'New', 'a'); INSERT INTO part VALUES ('p1', 'j3', 'nut', 5)")
+	w.passes()
+	w.shows("d1:a", "jobs", "j2", fields{"title": "Again"})
+	w.shows("d1:a", "jobs", "hers", fields{"title": "Ours"})
+	w.settles()
+	w.selects("p1 j3 5", "SELECT id, wo_id, qty FROM part")
+	w.selects("", problems)
+}
+
+func TestTheFirstCopyListsARowWhoseRecordIsDeleted(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	w.sql("DELETE FROM part")
+	w.settles()
+	stop()
+	w.sql("INSERT INTO part VALUES ('p1', 'j1', 'nut', 5), ('p2', 'j1', 'nut', 5)")
+	w.startsAsNew()
+	w.selects("p1 deleted", problems)
+	w.sql("VACUUM FULL part")
+	w.hears("compared with their records again")
+	w.passes()
+	w.selects("p1; p2", "SELECT id FROM part ORDER BY id")
+}
+
+func TestChildrenThatComeBackWithTheirParentsRowAreWrittenBack(t *testing.T) {
+	w := newWorld(t)
+	w.sql(visits)
+	w.follow(w.withVisits())
+	w.settles()
+	w.passes()
+	d := w.device(1)
+	must.Get(d.Space("d1:a").Update("visits", "v1", fields{"remark": "Hers"}))
+	must.Get(d.Space("d1:a").Create("visits", "new", fields{"job": "j1", "remark": "Hers"}))
+	w.sql("DELETE FROM wo WHERE id = 'j1'")
+	w.shows("d1:a", "jobs", "j1", nil)
+	w.sync(d)
+	w.passes()
+	w.sql("INSERT INTO wo (id, title, crew) VALUES ('j1', 'Again', 'a')")
+	w.selects("new Hers; v1 Hers; v2 Seen", "SELECT id, remark FROM visit ORDER BY id")
+}
+
+func TestARowIsPutBackWithItsOwnValuesInTheColumnsThatAreNotWrittenBack(t *testing.T) {
+	w := newWorld(t)
+	w.start()
+	w.writes("d1:a", "update", "jobs.parts", "p1", fields{"sku": "hers", "qty": 7})
+	w.writes("d1:a", "delete", "jobs.parts", "p1", nil)
+	w.selects("", "SELECT id FROM part")
+	w.writes("d1:a", "restore", "jobs.parts", "p1", nil)
+	w.selects("bolt 7", "SELECT sku, qty FROM part")
+	w.passes()
+	w.shows("d1:a", "jobs.parts", "p1", fields{"sku": "hers", "qty": 7})
+}
+
+func TestARecordThatLeavesTheSourcesSpacesBeforeItHasARowIsListed(t *testing.T) {
+	w := newWorld(t)
+	w.startAndStop()
+	w.writes("d1:a", "create", "jobs", "hers", fields{"title": "Leak"})
+	must.Get(w.client.Move(t.Context(), "d1:a", "jobs", "hers", 1, "archive:2027"))
+	w.follow(w.source())
+	w.selects("hers to_database", problems)
+	must.Get(w.client.Move(t.Context(), "archive:2027", "jobs", "hers", 1, "d1:b"))
+	w.selects("b", "SELECT crew FROM wo WHERE id = 'hers'")
+	w.selects("", problems)
+}
