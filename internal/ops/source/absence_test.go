@@ -114,3 +114,21 @@ func TestARecordThatLeavesTheSourcesSpacesBeforeItHasARowIsListed(t *testing.T) 
 	w.selects("b", "SELECT crew FROM wo WHERE id = 'hers'")
 	w.selects("", problems)
 }
+
+func TestADeleteOfARecordThatAFilterHidesIsListed(t *testing.T) {
+	w := newWorld(t)
+	w.publishes(`{version: 3, steps: [{filter: jobs, where: 'title != "Void"'}]}`)
+	s := w.source()
+	s.Version, s.Columns = 3, []string{"status=state"}
+	w.follow(s)
+	w.settles()
+	w.sql("UPDATE wo SET title = 'Void' WHERE id = 'j2'")
+	w.shows("d1:a", "jobs", "j2", fields{"title": "Void"})
+	w.sql("DELETE FROM wo WHERE id = 'j2'")
+	w.selects("j2", "SELECT id FROM shapeshift_source.problems WHERE kind = 'to_cluster' AND reason LIKE '%a filter%'")
+	w.writes("d1:a", "delete", "jobs", "j2", nil)
+	w.awaits("", func() any {
+		w.sql("UPDATE shapeshift_source.problems SET retry = now() WHERE kind = 'to_cluster'")
+		return w.sql(problems)
+	})
+}

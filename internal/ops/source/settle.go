@@ -149,23 +149,42 @@ func (d *delivery) whyOverruled(i int) string {
 	return fmt.Sprintf("its record was moved to %s while its row was given %s, and has followed the row. Move it again if that is wrong, and delete this line", from, m.To)
 }
 
-// isAlreadyGone reports whether an edit was rejected only for deleting a record that is not there.
-// One that is missing after a restore may yet come back, and so may one that is hidden with a parent which has a row.
+// isAlreadyGone reports whether an edit was rejected only for deleting a record that is not there. One that is missing after a restore
+// may yet come back, and so may one that is hidden with a parent which has a row. One that a filter hides still shows in other versions.
 func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict) (bool, error) {
-	isGone := v.Code == lens.RecordDeleted || v.Code == lens.RecordErased || v.Code == lens.RecordMissing && !d.isRewound && !e.Rows[0].WasHeld
-	if !isGone || len(e.Rows) > 1 || e.Rows[0].Was[lifeOf] != live {
+	isAbsent := v.Code == lens.RecordDeleted || v.Code == lens.RecordErased || v.Code == lens.RecordMissing && !d.isRewound
+	if !isAbsent || len(e.Rows) > 1 || e.Rows[0].Was[lifeOf] != live {
 		return false, nil
 	}
 	k, t := e.Rows[0].key(), d.tables.named(e.Rows[0].Table)
-	if v.Code != lens.RecordDeleted || t == nil || t.parent == nil {
+	isGone := v.Code != lens.RecordMissing || !e.Rows[0].WasHeld
+	if t == nil || v.Code == lens.RecordErased || v.Code == lens.RecordDeleted && t.parent == nil {
+		return isGone, nil
+	}
+	isOrphan := false
+	if t.parent != nil {
+		parent := key{t.parent.name, d.shadows[k].Values.text(parentOf)}
+		if err := d.loadShadows(ctx, d.shadows, []key{parent}); err != nil {
+			return false, err
+		}
+		isOrphan = d.shadows[parent].Values[lifeOf] != live
+	}
+	if isOrphan && isGone {
 		return true, nil
 	}
-	parent := key{t.parent.name, d.shadows[k].Values.text(parentOf)}
-	if err := d.loadShadows(ctx, d.shadows, []key{parent}); err != nil || d.shadows[parent].Values[lifeOf] != live {
+	seen, err := d.Client.Look(ctx, cmp.Or(v.Space, e.Space), t.shape.Name, k.id, d.Version)
+	switch {
+	case admin.Is(err, model.Forbidden) || admin.Is(err, model.Quarantined): // it has moved there, and the delete is tried again
+		return false, nil
+	case seen.Absence == admin.Deleted || seen.Absence == admin.Erased:
+		return true, err
+	case seen.Absence == admin.Filtered && !isOrphan:
+		v.Reason = "its row has been deleted, but a filter of the source's version hides its record. Delete that at a version which shows it"
+		return false, err
+	case seen.Absence == admin.Filtered:
 		return true, err
 	}
-	seen, err := d.Client.Look(ctx, cmp.Or(v.Space, e.Space), t.shape.Name, k.id, d.Version)
-	return seen.Absence == admin.Deleted || seen.Absence == admin.Erased, err
+	return isGone && v.Code == lens.RecordMissing, err
 }
 
 // correctLife reports whether a rejection shows that the cluster has a deleted or moved record where the source knew of none, or the reverse.
