@@ -1865,3 +1865,14 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [`--twins same` brings back an erased row that release 0.3 or 0.4 imported](twins-same-brings-back-an-erased-row-of-release-04.md)
 - [A delete hid records that its device had not been sent, with no conflict](delete-hides-records-that-its-device-was-never-sent.md)
 - [A hidden value was overwritten with no conflict, once its hiding was lifted or if it had a formula](hidden-value-is-overwritten-once-the-hiding-is-lifted.md)
+- [A late HTTP edit puts a moved child below a job that has stayed behind](late-http-edit-strands-a-child.md)
+- [A row whose id is that of a deleted record stays out of sight, and is later deleted](source-creates-a-deleted-record-out-of-sight.md)
+- [A column's default replaces what a technician has just typed](source-default-replaces-what-was-just-typed.md)
+- [The source deletes the database's rows that its version filters out](source-deletes-rows-that-a-filter-hides.md)
+- [The source does not know that a later version has made a field a sum](source-does-not-know-a-sum-of-a-later-version.md)
+- [A corrected `--time-zone` leaves every record wrong](source-ignores-a-corrected-time-zone.md)
+- [Work on a job's children never reaches the database if the job's row is deleted and inserted again](source-misses-children-that-return-with-their-parent.md)
+- [A row that is put back gets the field's values in columns that are not written back](source-puts-a-row-back-with-the-fields-values.md)
+- [A job that is raised and archived offline never reaches the database, and is not listed](source-says-nothing-of-a-record-that-left-before-it-had-a-row.md)
+- [The delete of a row leaves its record on old tablets if the source's version filters that out](source-takes-a-filtered-record-for-deleted.md)
+- [An upsert puts a moved child below a job that has stayed behind](upsert-strands-a-moved-child.md)

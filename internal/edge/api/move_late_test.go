@@ -214,3 +214,20 @@ func TestALateEditLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
 	s.get("/v1/spaces/" + b + "/records/photos/1?version=2").has(`{"job": "theirs"}`)
 	s.get("/v1/spaces/" + b + "/records/photos/2?version=2").has(`{"job": "x"}`)
 }
+
+func TestALateEditCannotGiveAChildAParentThatHasStayed(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: inspections, fields: {title: string}}`,
+		`{create: visits, fields: {job: {type: ref, to: inspections, on_delete: cascade}}}`)
+	spaces := crews(t)
+	a, b := spaces[0], spaces[1]
+	office := s.desk("office", a)
+	give := func(job string) string { return op("update", "visits", "v", fmt.Sprintf(`{"job": %q}`, job)) }
+	office.send(2, create("x", `{}`), create("stays", `{}`), create("goes", `{}`), op("create", "visits", "v", `{"job": "x"}`))
+	s.tour("x", a, b)
+	s.tour("goes", a, b)
+	office.send(2, give("stays")).verdicts("record_missing")
+	s.get("/v1/spaces/" + b + "/records/visits/v?version=2").has(`{"job": "x"}`)
+	office.send(2, give("goes")).verdicts("applied")
+	s.get("/v1/spaces/" + b + "/records/visits/v?version=2").has(`{"job": "goes"}`)
+}

@@ -422,3 +422,29 @@ func TestARowThatWasImportedWithEmptyIgnoredCellsIsNotMadeAgain(t *testing.T) {
 		d.succeed("a.csv", file+"Hose,May\n", "1 record imported, 3 already there", "--ignore=billed", "--twins=same")
 	})
 }
+
+func TestARowCannotGiveAMovedChildAParentThatHasStayed(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{create: checks, fields: {part: {type: ref, to: parts, on_delete: cascade}}}")
+		upsert := func(part string) (string, error) {
+			return d.run("a.csv", "id,part\nc,"+part+"\n", "--upsert", "--version=2", "--collection=checks")
+		}
+		d.upsert("id\nfirst\nstays\ngoes\n", 0)
+		must.Get(upsert("first"))
+		next := d.moved("first")
+		d.moved("goes")
+		for _, id := range []string{"stays", "theirs"} {
+			next.writeAs("ana", 1, lens.NamedOp{Op: "create", Collection: "parts", ID: id})
+		}
+		for _, part := range []string{"stays", "nowhere"} {
+			if said, err := upsert(part); err == nil || !strings.Contains(said, "is not there") {
+				t.Errorf("%s gave %v: %s", part, err, said)
+			}
+		}
+		next.shows("checks", "c", "part", "first")
+		for _, part := range []string{"goes", "theirs"} {
+			must.Get(upsert(part))
+			next.shows("checks", "c", "part", part)
+		}
+	})
+}

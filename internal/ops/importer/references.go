@@ -1,6 +1,14 @@
 package importer
 
-import "fmt"
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+)
 
 // doubtfulReferences returns the records to which a row refers by what looks like an id that a program has spoiled.
 func (r *run) doubtfulReferences(it *item) (doubtful []recordID) {
@@ -21,6 +29,32 @@ func (r *run) checkReferences(it *item, taken map[recordID]bool) error {
 	for _, to := range r.doubtfulReferences(it) {
 		if !taken[to] && r.lines[keyOf(it.space, to)] == 0 {
 			return fmt.Errorf("%s has no record %q, which looks like an id that a program has spoiled: format its column as text, and take the id from the original", to.collection, to.id)
+		}
+	}
+	return nil
+}
+
+// checkNewParents makes a row bad that has followed its record to another space, and gives it a parent which is not there.
+// The id means what it does in the row's own space, unless that has never had it.
+func (r *run) checkNewParents(ctx context.Context, it *item) error {
+	table := cmp.Or(it.row.storedIn, it.row.table)
+	if !r.Upsert || !it.hasFollowed || it.err != nil || table == nil {
+		return nil
+	}
+	for _, link := range table.Parents() {
+		path, above := table.PathOf(link.Slot), r.version.TableBySlot(link.Table)
+		id, _ := it.row.values[path].(string)
+		if id == "" || !slices.Contains(it.differs, path) || above == nil || r.version.IsEntity(link.Table) {
+			continue
+		}
+		seen, err := r.Client.Look(ctx, it.prepared.space, above.Name, id, r.Version)
+		if err == nil && seen.Absence == admin.Missing {
+			seen, err = r.Client.Look(ctx, it.space, above.Name, id, r.Version)
+		}
+		if err != nil && !admin.Is(err, model.Forbidden) {
+			return err
+		} else if seen.Space != it.space || seen.Absence == admin.Missing {
+			it.err = fmt.Errorf("its record has moved to %s, and its new %s, %.60q, is not there: move that too, or give the row a new id", it.space, path, id)
 		}
 	}
 	return nil
