@@ -20,4 +20,4 @@
 **The cost.** Such a push translates the reference of each referring record in its space, twice. That was not timed. A catalog with no amendment pays nothing.
 The whole edit is rejected, with its other ops. In a space with no edit since the amendment, a new write to an entity that has kept some records and lost others is rejected once, needlessly. An edit that has followed a moved record to another space is not checked.
 
-**Review.** A model that had not written the fix tried it on real nodes, beside release 0.4. Retries, confirmed edits that return after a restore, and new records that refer to the entity all held. [A restore and a keep had needless rejections](a-restore-makes-an-amendment-new-again.md), which are mended. That in a quiet space is now a known issue: an op does not say which catalog its device had. The time in a large space was not measured.
+**Review.** A model that had not written the fix tried it on real nodes, beside release 0.4. Retries, confirmed edits that return after a restore, and new records that refer to the entity all held. [A restore and a keep had needless rejections](a-restore-makes-an-amendment-new-again.md), which are mended. So is [that in a quiet space](a-quiet-space-rejects-a-new-write-to-a-split-entity.md). The time in a large space was not measured.

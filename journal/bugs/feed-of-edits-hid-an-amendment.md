@@ -10,6 +10,6 @@
 
 **Test.** `TestTheFirstEditAfterAnAmendmentSaysThatEveryCopyIsStale` in internal/ops/webhook.
 
-**Cost.** A space that has no further edit sends nothing. Its cursor stays safe as `seen`.
+**Cost.** A space that had no further edit sent nothing. [A later fix](webhook-of-a-quiet-space-is-not-told-of-an-amendment.md) gave the news an event of its own, and replaced that test.
 
 **Review.** An independent test, by a model, amended a lens under a webhook in a cluster with nodes of 0.4 and 0.5, and all 12 spaces sent `stale`. A space with no later edit sent nothing, as the cost says. By the code, a leader of 0.4 still stamps the present revision and says nothing.

@@ -122,6 +122,15 @@ story("a reader of changes is told to read again before its cursor has new lense
   assert.equal((await changes(w, told.cursor))[0].stale, undefined);
 });
 
+story("a reader of changes is told to read again although no edit follows", async () => {
+  const w = await start();
+  const first = await READS["a page"](w);
+  w.amend(2, metres(100));
+  const [told] = await changes(w, first);
+  assert.deepEqual([told.ops, told.stale], [[], [{ collection: "jobs" }]]);
+  assert.deepEqual(await changes(w, told.cursor), []);
+});
+
 story(
   "with no cursor and no base a figure is written, with a conflict that keeps the former one",
   async () => {

@@ -11,14 +11,14 @@ import (
 // a sink that began with FromNow has never had the edits from before that. So the sink remembers where it began, and leaves those out.
 
 // withoutPast returns an edit from before the sink's start as an event that only moves the cursor, and any other event as it is.
-// An edit that has since taken the position of a lost one has a later time.
+// An edit that has since taken the position of a lost one has a later time, and so has the news of an amendment.
 func (r *run) withoutPast(event admin.RawEvent) admin.RawEvent {
 	start, hasStart := r.startOf(event.Space)
 	if !hasStart || event.Type != model.EventEdit {
 		return event
 	}
 	at, err := model.ParseCursor(event.Cursor)
-	if err == nil && at.Position <= start.Position && at.Time <= start.Time {
+	if err == nil && at.Position <= start.Position && event.Timestamp.UnixMilli() <= int64(start.Time) {
 		return admin.RawEvent{FeedEvent: model.FeedEvent[json.RawMessage]{Type: model.EventCursor, Space: event.Space, Cursor: event.Cursor}}
 	}
 	return event

@@ -23,7 +23,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/webhook"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -285,34 +284,5 @@ func TestASplitANodesDeathAndARestartSkipNothing(t *testing.T) {
 		for crew := range 8 {
 			o.hears(fmt.Sprintf("crew-%d:a", crew), want...)
 		}
-	}
-}
-
-func TestTheFirstEditAfterAnAmendmentSaysThatEveryCopyIsStale(t *testing.T) {
-	o := start(t)
-	must.Get(o.client.Publish(t.Context(), model.File{Name: "006.yaml", Source: "version: 6\nsteps: [{create: gauges, fields: {cm: number}}]"}))
-	convert := func(factor string) model.File {
-		const steps = "version: 7\nsteps: [{convert: gauges, from: [cm], to: {m: number}, up: {m: cm / %s}, down: {cm: m * %[1]s}}]"
-		return model.File{Name: "007.yaml", Source: fmt.Sprintf(steps, factor)}
-	}
-	o.client.AllowLoss, o.sink.Version = true, 7
-	must.Get(o.client.Publish(t.Context(), convert("10.0")))
-	o.write("north:a", 6, lens.NamedOp{Op: "create", Collection: "gauges", ID: "g", Set: fields{"cm": 300}})
-	must.Do(t, o.once())
-	must.Get(admin.Post[json.RawMessage](t.Context(), o.client, "/v1/admin/catalog/amend", model.Amend{File: convert("100.0"), AllowLoss: true}))
-
-	o.write("north:a", 1, op("update", "missing", fields{"title": "x"}))
-	must.Do(t, o.once()) // this moves the cursor past no edit, and so has told the receiver nothing
-	o.forget()
-	o.create("north:a", 0, 2)
-	must.Do(t, o.once())
-	var told []bool
-	for _, e := range o.accepted {
-		var change model.Change
-		must.Do(t, json.Unmarshal(e.Data, &change))
-		told = append(told, slices.Contains(change.Stale, lens.Place{Collection: "gauges"}))
-	}
-	if !slices.Equal(told, []bool{true, false}) {
-		t.Errorf("only the first of two edits should have the gauges as stale: %v", told)
 	}
 }

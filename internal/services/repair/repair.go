@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -127,7 +128,9 @@ func (s *Sweeper) sweepShard(ctx context.Context, shard uint32) error {
 	err = s.leader.Replica(shard).Read(func(r *space.Reader) error {
 		for name := range r.Spaces("") {
 			var swept uint64
-			if r.Space(name).Decode(sweptRow, "", func(r *wire.Reader) { swept = r.Uint() }); swept < due.amendment {
+			v := r.Space(name)
+			v.Decode(sweptRow, "", func(r *wire.Reader) { swept = r.Uint() })
+			if swept < due.amendment || decide.NeedsMark(v) { // release 0.4 swept without marking
 				names = append(names, name)
 			}
 		}
@@ -181,6 +184,9 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 		return undone
 	}
 	return s.leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+		if decide.NeedsMark(tx.View) {
+			tx.Append(new(wire.OwnChange()))
+		}
 		tx.Put(sweptRow, "", wire.Freeze(wire.AppendUint(nil, amendment)))
 		return nil
 	})

@@ -3,6 +3,7 @@ package decide
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -63,7 +64,7 @@ func (w *work) idsOf(of formerEntities) map[string]bool {
 	}
 	found, t := map[string]bool{}, w.tx.Translator()
 	for _, r := range t.Catalog().ReferencesToEntities() {
-		if r.Entities != of.table || !w.readsAmendedLens(r.Slot, of.after) {
+		if r.Entities != of.table || !readsAmendedLens(w.tx.View, r.Slot, of.after) {
 			continue
 		}
 		for id, record := range (present{w}).Scan(r.Table, "") {
@@ -89,8 +90,16 @@ func (w *work) idsOf(of formerEntities) map[string]bool {
 }
 
 // readsAmendedLens reports whether an amendment after a revision bears on a slot's value, or on what its formula reads.
-func (w *work) readsAmendedLens(slot schema.Slot, after uint64) bool {
-	t := w.tx.Translator()
+func readsAmendedLens(v *space.View, slot schema.Slot, after uint64) bool {
+	t, resolver := v.Translator(), v.Facts().Resolver
 	sources, _ := t.Sources(t.Slot(slot))
-	return slices.ContainsFunc(append(sources, t.Slot(slot)), func(s *lens.Slot) bool { return w.resolver.IsAmended(s.ID, after) })
+	return slices.ContainsFunc(append(sources, t.Slot(slot)), func(s *lens.Slot) bool { return resolver.IsAmended(s.ID, after) })
+}
+
+// NeedsMark reports whether an amendment since a space's last entry may have replaced entities. The log should then get an empty entry.
+// An op says only how far its author had read, so in a quiet space nothing else tells a new write from one that is older than the amendment.
+func NeedsMark(v *space.View) bool {
+	return v.Head() > 0 && slices.ContainsFunc(v.Translator().Catalog().ReferencesToEntities(), func(r schema.EntityReference) bool {
+		return readsAmendedLens(v, r.Slot, 0) && readsAmendedLens(v, r.Slot, v.RevisionAt(lens.Cursor{Epoch: v.Epoch(), Position: v.Head()}, v.Epoch()))
+	})
 }

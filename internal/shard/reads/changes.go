@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"time"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -31,6 +33,11 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		stretch.Cursors = append(stretch.Cursors, change.Cursor)
 		return s.writeChange(change)
 	})
+	if isOutdated && stretch.Through == s.Head() { // no edit has told the reader
+		change := s.allStale(*s.cursor(stretch.Through))
+		stretch.Cursors = append(stretch.Cursors, change.Cursor)
+		s.writeChange(change)
+	}
 	if stretch.Through == s.Head() && !s.Following {
 		s.noteMove()
 	}
@@ -41,6 +48,14 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 // An edit's cursor has the present ones, so the reader must be told before it takes that cursor for the copy's.
 func (s *scene) isOutdated(revision uint64) bool {
 	return revision != 0 && !ShowAlike(s.t.Catalog(), revision, s.t.Catalog().Revision())
+}
+
+// allStale returns a change that is no edit, and only names every collection as stale. Its time is later than that of its cursor's edit.
+func (s *scene) allStale(at model.Cursor) *model.Change {
+	at.Catalog = s.t.Catalog().Revision()
+	now := max(uint64(time.Now().UnixMilli()), at.Time+1)
+	origin := model.Origin{Position: at.Position, Time: timeOf(now), Revision: at.Catalog, Version: s.Version}
+	return &model.Change{Cursor: at, Origin: origin, Ops: []model.Translated{}, Stale: s.everyCollection()}
 }
 
 func (s *scene) everyCollection() (places []lens.Place) {

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -81,11 +82,11 @@ func (p *eventPage) advance(place Place) model.Cursor {
 		return p.gap(from, p.Floor(), model.Trimmed, "the log no longer reaches back to the cursor")
 	}
 	p.After = from.Position
-	isOutdated := p.isOutdated(from.Catalog)
+	if p.isOutdated(cmp.Or(from.Catalog, p.RevisionAt(lens.Cursor{Epoch: from.Epoch, Position: from.Position}, p.Epoch))) {
+		from = p.outdate(from)
+	}
 	through := p.eachChange(&p.room, p.late, p.dependencies, func(change *model.Change) int {
-		if from = change.Cursor; isOutdated {
-			change.Stale, isOutdated = p.everyCollection(), false
-		}
+		from = change.Cursor
 		id := p.eventID(model.EventEdit, model.Cursor{Position: from.Position, Time: from.Time}.String())
 		p.edit = model.FeedEvent[quickChange]{
 			Type: model.EventEdit, ID: id, Timestamp: change.Time, Space: p.Space, Cursor: from.String(), Data: quickChange{Change: *change},
@@ -101,11 +102,18 @@ func (p *eventPage) advance(place Place) model.Cursor {
 	if through <= from.Position {
 		return from
 	}
-	to := *p.cursor(through)
-	if isOutdated { // the reader has yet to be told
-		to.Catalog = from.Catalog
-	}
-	return p.moveTo(to)
+	return p.moveTo(*p.cursor(through))
+}
+
+// outdate tells the reader that its whole copy was made through other lenses, and returns its cursor with the present ones.
+// That is an event of its own: the space may have no further edit, and a receiver ignores an edit whose id it has had.
+func (p *eventPage) outdate(cursor model.Cursor) model.Cursor {
+	change := p.allStale(cursor)
+	id := p.eventID(model.EventEdit, model.Cursor{Position: cursor.Position, Time: cursor.Time, Catalog: change.Revision}.String())
+	p.room.take(p.writeChange(model.FeedEvent[any]{
+		Type: model.EventEdit, ID: id, Timestamp: change.Time, Space: p.Space, Cursor: change.Cursor.String(), Data: change,
+	}))
+	return change.Cursor
 }
 
 func (p *eventPage) moveTo(to model.Cursor) model.Cursor {

@@ -154,6 +154,7 @@ func (tx *Tx) Trim(maxUnpacked, maxStored uint64) {
 		if e.Loose || e.Last >= l.Folded || l.FoldedEnd-e.End < maxUnpacked && l.LogBytes <= maxStored {
 			return
 		}
+		tx.noteAmendmentIn(e)
 		tx.write(command.Row{Key: store.LogKey(e.Last), Deleted: true})
 		l.Floor, l.FloorEnd, l.LogBytes = e.Last, e.End, l.LogBytes-min(storedSize(e), l.LogBytes)
 	}
