@@ -22,7 +22,7 @@ Only the last figure need be checked. Whoever has seen it has seen those before 
 An edit that takes the shortcut pays nothing, and nor does an increment. Any other typed figure adds one entry to its field's book. That was not timed.
 In one run of 1,500 saves of ordinary use, whose apps mostly type their totals, the conflicts went from 252 to 282. Its judge found no loss, and one needless conflict over a list, both before and after. That judge now accepts this conflict.
 On 400 new seeds of the law of a record's life, 9100075, 9100108 and 9100362 have a needless conflict, with the rule and without it. No other law failed.
-A backlog's conflict offers its first figure, and not its last. A figure that a leader of 0.4 has put in a checkpoint is not remembered. An amendment that decides old edits again can open this conflict for a race that release 0.4 let pass.
+A figure that a leader of 0.4 has put in a checkpoint is not remembered. An amendment that decides old edits again can open this conflict for a race that release 0.4 let pass.
 
 ## The judges that changed
 
@@ -39,6 +39,6 @@ A backlog's conflict offers its first figure, and not its last. A figure that a 
 The lifecycle's players settle conflicts, so a new conflict changes what a seed plays. That would have changed 23 of the 43 seeds that are kept for bugs. `doubtsAsFound` has those players pass over the new conflicts, and 22 of the 23 then play exactly the history that they did. Seed 11028 does not, and that is not traced.
 Without it, seed 701011 plays another history, which has a needless conflict over a merged text.
 
-**Review.** A model that had not written the change played races on real nodes, beside release 0.4: with backlogs, increments, keeps, relaunches, a restart, an upgrade between the two figures, and restores in every order. Five figures that were typed in turn had no conflict in any order of return. [A restore could hide the race](bugs/a-restore-hides-a-race-of-typed-figures.md), which is mended. That a backlog's conflict offers its first figure is now a known issue.
+**Review.** A model that had not written the change played races on real nodes, beside release 0.4: with backlogs, increments, keeps, relaunches, a restart, an upgrade between the two figures, and restores in every order. Five figures that were typed in turn had no conflict in any order of return. [A restore could hide the race](bugs/a-restore-hides-a-race-of-typed-figures.md), which is mended. That a backlog's conflict offered its first figure [has since been mended](bugs/a-backlogs-conflict-offers-its-first-figure.md).
 The check of promises now records each typed total with the marks that were on show. In 50 s under faults it wanted 134 such conflicts, and the server had exactly those. The check of clashes, the second audit and ordinary use still only allow the conflict, so they would pass a server that never opens it. The first and last also allow it for any racing figure, and not only the last.
 The fleet now increments in seven of eight updates to a sum. Its rates and keys are the same, but an increment skips the search for what explains its base, and opens no conflict. So a figure for a scenario with sums is not comparable across that change. That was not timed.

@@ -58,19 +58,29 @@ func (c change) mayBeRecount(earlier []change, present, result float64) bool {
 }
 
 // rivalFigure returns the last of some earlier changes that gave a sum a figure, if c types one, and had missed that of a colleague.
+// If the last is its author's own, and she has yet to read that, it returns the rival of that one.
 func (c change) rivalFigure(earlier []change) *change {
-	if !c.typesFigure() {
+	i := lastFigure(earlier)
+	if i < 0 || !c.typesFigure() {
 		return nil
 	}
-	for _, other := range slices.Backward(earlier) {
-		if !other.typesFigure() && (other.base != "" || other.value == value.Null) {
-			continue
-		} else if other.by.author != c.by.author && !c.by.saw(other.by, c.slot) {
-			return &other
-		}
-		break
+	switch other := earlier[i]; {
+	case other.by.author != c.by.author && !c.by.saw(other.by, c.slot):
+		return &other
+	case c.by.follows(other.by) && c.by.Seen.Cursor.Position < other.by.position:
+		return other.rivalFigure(earlier[:i])
 	}
 	return nil
+}
+
+// lastFigure returns the index of the last of some changes that gave a sum a figure, or -1.
+func lastFigure(changes []change) int {
+	for i, c := range slices.Backward(changes) {
+		if c.typesFigure() || c.base == "" && c.value != value.Null {
+			return i
+		}
+	}
+	return -1
 }
 
 // typesFigure reports whether a device has changed a sum by neither an increment nor a recount.

@@ -23,6 +23,8 @@ type fieldWatch struct {
 	figures []lens.Values
 	// isRebased says that some write was made on another base than its own, so the edits alone do not give the value.
 	isRebased bool
+	// racing is the last op whose figure must have had a conflict for racing another.
+	racing *op
 }
 
 // A piece is a word, a member or a plain value that a change has added.

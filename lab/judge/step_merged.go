@@ -37,8 +37,11 @@ func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) 
 	if rival := c.rivalFigure(f.writes); rival != nil && !isNear(figure(base), figure(present)) {
 		// The server forgets a figure with its history, and after an unseen clearing a typed one stands.
 		isRecent := slices.ContainsFunc(f.writes[max(len(f.writes)-len(f.figures), 0):], func(w change) bool { return w.by == rival.by })
-		if s.by.isDoubtful = true; isRecent && result != c.value && !s.hasWon() {
-			s.fail("P12", "%v and %v have each given %s a figure, both count as differences, and there is no conflict", rival.by, s.by, c.slot.Def.Name)
+		last := f.writes[lastFigure(f.writes)].by
+		if s.by.isDoubtful = true; isRecent && result != c.value && (last == rival.by || last == f.racing) {
+			if f.racing = s.by; !s.hasWon() {
+				s.fail("P12", "%v and %v have each given %s a figure, both count as differences, and there is no conflict", rival.by, s.by, c.slot.Def.Name)
+			}
 		}
 	}
 	if c.overdraws(figure(present), figure(result)) && !c.isIncrement() && !isNear(figure(result), 0) {

@@ -681,14 +681,24 @@ export function check(events, judged = () => true) {
         });
   stats.conflicts = owed.size;
   // A device's total is in doubt just if the sum has changed, and the last total before it is a colleague's that it had not seen.
+  // Its next total takes over that conflict if it has yet to read it. That is sure while it has not seen the colleague's either.
   const races = new Map();
   for (const [k, all] of history) {
     if (!k.endsWith("/count")) continue;
-    let [total, rival] = [0];
+    let [total, rival, race] = [0];
     for (const { e, value } of all.filter((x) => applied(x.e)).sort((x, y) => rank(x) - rank(y))) {
       const { figure, marks } = e.typed ?? {};
-      if (marks && rival && rival.a !== e.a && rival.n > (marks[rival.a] ?? 0))
-        if (figure - value !== total) races.set(`${k} ${e.a} ${figure}`, { e, rival });
+      const missed = (other) => other.a !== e.a && other.n > (marks[other.a] ?? 0);
+      if (marks) {
+        const own = rival?.a === e.a ? race : undefined;
+        race = undefined;
+        if (figure - value !== total && rival && (own || missed(rival))) {
+          race = { e, rival: own?.rival ?? rival, key: `${k} ${e.a} ${figure}` };
+          race.isSure = missed(race.rival);
+          races.set(race.key, race);
+          if (own) own.next = race;
+        }
+      }
       [total, rival] = [total + value, e.typed ? e : rival];
     }
   }
@@ -737,9 +747,13 @@ export function check(events, judged = () => true) {
           key,
         );
     }
-    for (const [race, { e, rival }] of a === "the server" ? races : [])
-      if (!has.has(race))
-        bad("P12", "two typed totals race with no conflict", `${name(e)} and ${name(rival)}`);
+    const isTold = (race) => race && (has.has(race.key) || isTold(race.next));
+    for (const race of a === "the server" ? races.values() : []) {
+      const both = `${name(race.e)} and ${name(race.rival)}`;
+      if (race.isSure && !isTold(race)) bad("P12", "two typed totals race with no conflict", both);
+      else if (has.has(race.key) && race.next?.isSure && race.next.key !== race.key)
+        bad("P12", "a conflict offers a total that its author has corrected", both);
+    }
     for (const [pair, o] of owed)
       if (
         !has.has(pair) &&

@@ -2,6 +2,7 @@ package resolve_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -11,19 +12,53 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-func TestAllWhoAddedAMemberAreToldOfItsLossUpToABound(t *testing.T) {
-	for adders, told := range map[uint64]int{100: 99, 1100: 1023} {
-		h := newHotRecord("tags", []any{})
-		write := func(writer uint64, base, v []any) {
-			h.apply(h.edit(writer, lens.Write{Set: lens.Set{Slot: h.table.Field("tags").Slot, Value: raw(v)}, Base: value.MakeDiff(raw(base), raw(v))}))
+// A crowd is writers who each add the same member to a set, unseen by the others.
+type crowd struct {
+	*hotRecord
+	writers uint64
+}
+
+func (c *crowd) write(subject string, isProgram bool, base, v []any) {
+	c.writers++
+	e := c.edit(1+c.writers, lens.Write{Set: lens.Set{Slot: c.table.Field("tags").Slot, Value: raw(v)}, Base: value.MakeDiff(raw(base), raw(v))})
+	e.Stamp.Subject, e.Ops[0].Program = subject, isProgram
+	c.apply(e)
+}
+
+func (c *crowd) add(count int, subject string, isProgram bool) {
+	for range count {
+		c.write(subject, isProgram, []any{}, []any{"gas"})
+	}
+}
+
+// losers removes the member, and counts the conflicts of each subject.
+func (c *crowd) losers() map[string]int {
+	c.write("bo", false, []any{"gas"}, []any{})
+	told := map[string]int{}
+	for _, conflict := range c.record.Conflicts {
+		told[conflict.Lost.Subject]++
+	}
+	return told
+}
+
+func TestEveryDeviceThatAddedAMemberIsToldOfItsLoss(t *testing.T) {
+	for _, devices := range []int{100, 1100} {
+		c := crowd{hotRecord: newHotRecord("tags", []any{})}
+		c.add(devices, "crew", false)
+		if told := c.losers(); told["crew"] != devices {
+			t.Errorf("of %d devices, these are told: %v", devices, told)
 		}
-		for writer := range adders {
-			write(2+writer, []any{}, []any{"gas"})
-		}
-		write(adders+1, []any{"gas"}, []any{})
-		if got := len(h.record.Conflicts); got != told {
-			t.Errorf("the last adder has %d conflicts with the others", got)
-		}
+	}
+}
+
+func TestAProgramWithEverNewNamesDisplacesOnlyItself(t *testing.T) {
+	c := crowd{hotRecord: newHotRecord("tags", []any{})}
+	c.add(1, "ana", false)
+	c.add(1, "depot", true)
+	c.add(1, "office", false)
+	c.add(1100, "office", true)
+	if told := c.losers(); !maps.Equal(told, map[string]int{"ana": 1, "depot": 1, "office": 1022}) {
+		t.Errorf("these are told: %v", told)
 	}
 }
 

@@ -152,6 +152,9 @@ type jobJudge struct {
 	facts  map[string]string
 	total  int
 	owners map[string][]claimant
+	// racing is the last figure that may have raced another, and surelyRaces says that it must have.
+	racing      *deed
+	surelyRaces bool
 	// removals has each removal of a member, even if that has been added since.
 	removals []claimant
 	cuts     [][2]string // each user who has cut a word, and that word
@@ -302,10 +305,19 @@ func (j *jobJudge) judgeRace(d *deed, hasChanged bool, book *verdictBook) {
 	if d.isIncrement || d.settle != nil || !hasChanged || len(figures) == 0 {
 		return
 	}
-	if last, view := figures[len(figures)-1], d.screens[d.id]; last.user != d.user && !view.sure[last.key] {
-		book.allow(d, d)
-		law(!book.isCalm || view.any[last.key] || book.isTold(d, d), doubtsAreTold, d.key, "races", last.key)
+	last, view := figures[len(figures)-1], d.screens[d.id]
+	var isSure bool
+	switch {
+	case last.user != d.user && !view.sure[last.key]:
+		isSure = book.isCalm && !view.any[last.key]
+	case last.user == d.user && last.deed == j.racing && !view.stored[last.key]: // it takes over the conflict of her own
+		isSure = book.isCalm && j.surelyRaces && view.sure[last.key]
+	default:
+		return
 	}
+	j.racing, j.surelyRaces = d, isSure
+	book.allow(d, d)
+	law(!isSure || book.isTold(d, d), doubtsAreTold, d.key, "races", last.key)
 }
 
 func (j *jobJudge) set(x claimant, book *verdictBook) {

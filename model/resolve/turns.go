@@ -193,6 +193,7 @@ func (s *step) play(f *compiledField, r *turns, trial *claims, last *lens.Write)
 			}
 		}
 		trial.cells = s.t.Prune(s.key.Table, trial.cells)
+		r.conflicts, r.races = slices.DeleteFunc(r.conflicts, turn.retypes), slices.DeleteFunc(r.races, turn.retypes)
 		r.conflicts, r.races = append(r.conflicts, turn.effect.Opened...), append(r.races, turn.overRaces...)
 	}
 	r.state = f.fold(trial.cells)

@@ -77,21 +77,25 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 	} else {
 		s.addCell(f, w, nil)
 	}
+	var lost []lens.Conflict
 	for _, loss := range result.Losses {
 		side := func(of field.Side) lens.Side {
 			return lens.Side{Stamp: of.By.Stamp, Sets: []lens.Set{{Slot: f.id(of.Slot), Value: of.Value}}}
 		}
 		c := lens.Conflict{Lost: side(loss.Lost), Won: side(loss.Won)}
 		if f != deletedField || loss.Lost.Value == lens.True && !s.revives() { // an undelete that loses is hidden work
-			s.report(c)
+			lost = append(lost, c)
 		}
 		if loss.IsRivalry {
 			s.overRivalWords = append(s.overRivalWords, c)
 		} else if loss.IsRace {
 			s.overRaces = append(s.overRaces, c)
 		}
+		if loss.Retypes != nil {
+			s.retyped = append(s.retyped, retypedFigure{loss.Retypes.Op, w.Slot})
+		}
 	}
-	for _, c := range rivalries {
-		s.report(c)
+	if lost = append(lost, rivalries...); len(lost) > 0 {
+		s.reportAll(lost)
 	}
 }

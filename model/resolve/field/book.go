@@ -28,8 +28,9 @@ type Book struct {
 const (
 	// maxClaimants is how many writers keep a claim on one thing, before each takes the place of an earlier launch of its own device.
 	maxClaimants = 64
-	// maxDevices bounds the claims on one thing in any case. The oldest are then not told of its loss.
-	maxDevices = 1024
+	// maxPrograms is how many writers keep one before a program's takes the place of its subject's oldest program's, since a program may
+	// have a new name for each request. That subject is still told of the loss. No device loses its claim to another.
+	maxPrograms = 1024
 	// maxOddCuts is how many former cuts of a text a field remembers.
 	maxOddCuts = 16
 )

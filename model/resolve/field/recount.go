@@ -6,6 +6,9 @@ package field
 // figureMark stands in a book's removals for a write that gave a sum a figure. No word or member is spelled like it.
 const figureMark = "  figure"
 
+// hasRaced is the extent of such a mark if its figure has a conflict for racing another.
+const hasRaced = absentCopy + 1
+
 func (r *resolution) figureHash() uint64 {
 	return hashOf(r.slots[r.oldestForm(r.w.Slot)].ID, figureMark)
 }
@@ -18,17 +21,23 @@ func (r *resolution) typesFigure() bool {
 // noteFigure remembers a write to a sum, unless it surely means a difference.
 func (r *resolution) noteFigure() {
 	if w := r.w; len(r.made) > 0 && w.Value != nil && (r.typesFigure() || w.Replaces || w.Keeps) {
-		r.book.removed.add(removal{hash: r.figureHash(), by: w.By})
+		mark := removal{hash: r.figureHash(), by: w.By}
+		if !isNear(r.now[w.Slot].Value, w.Base) && r.racesFigure() {
+			mark.extent = hasRaced
+		}
+		r.book.removed.add(mark)
 	}
 }
 
 // racesFigure reports whether the write types a figure, and the sum's last one is a colleague's that its author had not seen.
 // Two people who each type 300 over 500 may have counted the same stock, or may each have taken 200.
-// The rest of her backlog follows a figure of her own, so she is told once.
+// The rest of her backlog races it too, and each figure takes over the conflict of the one before.
 // Whoever has seen a figure has seen those before it, unless it was late.
 func (r *resolution) racesFigure() bool {
 	if !r.typesFigure() {
 		return false
+	} else if r.retypedFigure() != nil {
+		return true
 	}
 	figures := &r.book.removed
 	for place := figures.find(r.figureHash()); place >= 0; place = figures.before(place) {
@@ -41,6 +50,15 @@ func (r *resolution) racesFigure() bool {
 		}
 	}
 	return false
+}
+
+// retypedFigure returns the op of the sum's last figure, if that has raced another, and its author types this one before she has heard of that.
+func (r *resolution) retypedFigure() *Actor {
+	last, _ := r.book.removed.last(r.figureHash())
+	if view := &r.w.View; last.extent != hasRaced || !r.typesFigure() || !view.made(last.by) || view.hadRead(last.by) {
+		return nil
+	}
+	return last.by
 }
 
 // mayBeRecount reports whether a figure takes a sum below zero, where neither its author nor the server had it.
@@ -58,7 +76,7 @@ func (r *resolution) offerFigure(state State, c change) {
 	if equal(r.make(state, c)[w.Slot].Value, w.Value) {
 		slot, figure = c.slot, c.value
 	}
-	r.report(Loss{Lost: Side{w.By, slot, encode(figure)}, Won: Side{By: w.By, Slot: r.cause(slot)}, IsRace: r.racesFigure()})
+	r.report(Loss{Lost: Side{w.By, slot, encode(figure)}, Won: Side{By: w.By, Slot: r.cause(slot)}, IsRace: r.racesFigure(), Retypes: r.retypedFigure()})
 }
 
 // overdraws reports whether the write's difference takes its sum below zero, although neither its value nor the present figure is.

@@ -45,7 +45,7 @@ func (r *resolution) mayBeOnRejected(c change) bool {
 	return !strings.HasSuffix(now[start:], base[start:]) || !r.missesAny()
 }
 
-// addClaim adds a claim of the write. That takes the place of its writer's earlier claim on the same thing, or of the oldest of too many.
+// addClaim adds a claim of the write. That takes the place of its writer's earlier claim on the same thing, or among many, of its like.
 func (r *resolution) addClaim(c claim) {
 	c.by, r.book.hasMetRevert = r.w.By, r.book.hasMetRevert || r.w.By.IsRevert()
 	displaced, oldest, own, count := -1, -1, -1, 0
@@ -56,7 +56,8 @@ func (r *resolution) addClaim(c claim) {
 		} else if r.supersedes(other) {
 			displaced, c.onRejected = i, c.onRejected || other.onRejected
 			break
-		} else if count++; count == 1 {
+		}
+		if count++; oldest < 0 && c.by.Program && other.by.Program && other.by.Subject == c.by.Subject {
 			oldest = i
 		}
 		if own < 0 && !other.by.IsColleague(c.by) && other.by.Subject == c.by.Subject {
@@ -65,7 +66,7 @@ func (r *resolution) addClaim(c claim) {
 	}
 	if displaced < 0 && count >= maxClaimants && own >= 0 {
 		displaced = own
-	} else if displaced < 0 && count >= maxDevices {
+	} else if displaced < 0 && count >= maxPrograms {
 		displaced = oldest
 	}
 	if displaced >= 0 {

@@ -68,6 +68,8 @@ type Loss struct {
 	IsRivalry bool
 	// IsRace says that a typed figure is in doubt, and that its author had missed a colleague's.
 	IsRace bool
+	// Retypes, unless it is nil, is her own earlier op in that race, whose figure this one corrects.
+	Retypes *Actor
 }
 
 // A Side is what one op of a [Loss] would have a slot hold. To write the lost side's value brings it back.

@@ -356,7 +356,7 @@ vectors:
     - bo v1 writes: {n: 11}
     - ana v1 writes: {n: 11}
     - ana v1 writes: {n: 9}
-    - conflicts: []
+    - open conflicts: [v1 n over v1 n]
     - v1 reads: {n: 10}
   to clear a sum is a conflict, with whoever added to it unseen:
     - bo v1 writes: {n: 11}

@@ -141,12 +141,13 @@ vectors:
     - bo v1 updates: {n: 12}
     - v1 reads: {n: -488}
     - v1 compares: [{lost: {n: 12}, won: {n: -488}}]
-  a backlog has that conflict once:
+  a backlog has that conflict once, and it offers the last figure:
+    - bo starts a backlog
     - ana v1 updates: {n: 12}
     - bo v1 updates: {n: 12}
     - v1 compares: [{lost: {n: 12}, won: {n: -476}}]
     - bo v1 updates: {n: 10}
-    - conflicts: []
+    - v1 compares: [{lost: {n: 10}, won: {n: -478}}]
   two typed figures that stay above zero are a conflict too, and both differences count until it is settled:
     - ana v1 updates: {n: 300}
     - bo v1 updates: {n: 300}
@@ -160,7 +161,13 @@ vectors:
     - bo v1 updates: {n: 700}
     - v1 compares: [{lost: {n: 700}, won: {n: 900}}]
     - bo v1 updates: {n: 701}
-    - conflicts: []
+    - bo v1 increments: {n: 1}
+    - bo v1 updates: {n: 710}
+    - v1 compares: [{lost: {n: 710}, won: {n: 910}}]
+    - open conflicts: [v1 n over v1 n]
+    - ana keeps the lost side
+    - v1 reads: {n: 710}
+    - open conflicts: []
   so is a lower figure beside a higher one, whatever increments follow that:
     - ana v1 updates: {n: 510}
     - ana v1 increments: {n: 1}
