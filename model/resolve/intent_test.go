@@ -84,6 +84,8 @@ type office struct {
 	smallest int
 	tablets  [4]*person
 	changes  []factChange
+	// racing is the position of the last figure that has raced another.
+	racing uint64
 }
 
 type factChange struct {
@@ -266,6 +268,12 @@ func (o *office) judge(p *person, made factChange, shown, value string, before [
 	if fact == "stock" && len(rivals(fact)) > 0 {
 		was, typed, now := must.Get(strconv.Atoi(shown)), must.Get(strconv.Atoi(value)), must.Get(strconv.Atoi(before[p.version][fact]))
 		followsRival := slices.Contains(rivals(fact), o.last(fact)) // each change to the stock is typed
+		if last := o.last(fact); last.author == p.Name && last.position == o.racing && last.position > seen {
+			followsRival = true // it takes over the conflict of her own
+		}
+		if followsRival && now != was {
+			o.racing = made.position
+		}
 		hasClashed = followsRival && now != was || min(typed, now) >= 0 && now+typed-was < 0
 		law(!hasClashed || slices.Equal(told, []string{p.Name}), doubtsAreTold, told)
 	}
