@@ -24,7 +24,7 @@ A move takes three commits on two shards, and an edit one.
 | The fields, then the move | The rule on moves sees the new technician. If the new space refuses the record, the fields have been set |
 | Both in the transaction that freezes the record | The new space can still refuse it, and the log already says "applied" |
 | The move, then the fields as a late edit | A rule can refuse the fields of a record that has moved |
-| **Try the edit, move, and then send it as a late edit** | Chosen. Only somebody else's edit between the trial and the arrival can part them: see [the second reading](scopes-second-reading.md#queued-moves-and-forms) |
+| **Try the edit, move, and then send it as a late edit** | Chosen. Somebody else's edit between the trial and the arrival could part them, so [the edit now travels with its record](bugs/a-rejected-move-has-moved-its-job.md) |
 
 The last needs no new stored state. The leader that would apply the edit stops instead, the carrier orders the move under a key made from the op, and the edit then follows its record as any late edit does.
 So a carrier can die at any step. The leader asks for the move only after it has looked for the edit's receipt, and the transaction that freezes the record looks again. Without that, a slow twin of the carrier could move a record whose device had been told "rejected".

@@ -4,10 +4,24 @@
 
 **Symptom.** A move also set a job's start, while the office changed its end. A rule about the two then refused the edit, but the job was in its new space.
 
-**Cause.** The edit is tried, its record is moved, and its fields are then written there. A change between the first two steps was not noticed.
+**Cause.** The edit was tried, its record was moved, and its fields were then written there, in three commits. A write or a new rule could come between any two.
 
-**Fix.** The old space says at which position it tried the edit, and freezes the record only if neither that nor any below it has changed since. Otherwise the edit is tried again, up to 32 times. This narrows the bug and does not end it: a write in the new space, or a new rule, can still come before the fields. The script that found it still fails in that way, since an edit that meets the frozen record follows it. To end it, the fields must be written in the commit in which the record arrives.
+**A first fix only narrowed it.** The old space says at which position it tried the edit, and freezes the record only if neither that nor any below it has changed since. That stays, since the `allow` rules are asked only in the trial. But a write that met the frozen record followed it, and could still come before the fields.
 
-**Test.** [`transfer_test.go`](../../internal/shard/routing/transfer_test.go).
+**The fix.** The edit travels with its record. It is stored with the unfinished move, so it outlives its carrier. The new space decides it in the transaction that takes the record in. If it is not applied, that transaction is dropped, and a second one refuses the move. The seats of any entries that the edit adds to the record's lists travel too. The carrier then sends the edit again as before, and finds its receipt.
+We found the same mistake in an edit that also writes a record which stays behind. It was rejected as `parted` after its record had moved, with no race at all. Now nothing moves.
 
-**Cost.** A move with fields that rules judge reads its family once more if its space has had any edit meanwhile. The reply and the order each have a new field, which release 0.4 ignores.
+| Option | Outcome, by reasoning |
+|---|---|
+| Ask no rule once the record has moved | The job would break a `valid` rule |
+| Keep other writers waiting until the fields have come | A new rule would still part them, and a carrier that died would block the job |
+| Write the fields as the record is frozen | The new space can still refuse it |
+| **Decide the edit in the commit of the arrival** | One commit decides both |
+
+It needs no gate. The edit is a later field of the move's row and of its parcel, so a node of release 0.4 passes over it and works as it did.
+
+**Tests.** `TestAMoveIsGivenUpIfANewRuleRefusesItsFields`, `TestNoEditComesBetweenAMoveAndItsFields` and `TestAMoveIsGivenUpIfItsEditWritesARecordThatStays` in [`transfer_test.go`](../../internal/shard/routing/transfer_test.go) fail without it. Both scripts that showed the bug pass.
+
+**Cost.** The edit is copied into the order, the freeze and the parcel. Its last step no longer logs it. A refused arrival drops what the leader had cached of the new space. None of that was timed.
+
+**What is left.** An edit that is decided again does not travel, since its kept copy is in a third place and its second decision would be logged. Nor does one from a copy of release 0.1, whose cursors the carrier must renumber first. After 64 waits, a move also goes without its edit, so that it ends. Those can still part from their fields.

@@ -342,7 +342,7 @@ type Reply struct {
 	// Outcomes are those of the first runs, and of at least one. If there is a Stop, the last lacks some of its verdicts, or all.
 	Outcomes []wire.Outcome
 	Stop     Stop
-	// Search is set if Stop is [Elsewhere] or [MustMove].
+	// Search is set if Stop is [Elsewhere] or [MustMove]. The latter puts the record to move in front, and release 0.4 gives no more.
 	Search Search
 	// Work is what the sender could not price from the edits' sizes: their ops beyond the first, their results, and the time for which they held their spaces.
 	Work time.Duration

@@ -26,6 +26,8 @@ type work struct {
 	now     uint64 // Unix milliseconds
 	reply   Reply
 
+	// isArriving says that its one edit has come with its record, whose move is given up if it is rejected.
+	isArriving     bool
 	hasUnblocked   bool
 	hasBegunLeases bool
 	hasLateCreates bool

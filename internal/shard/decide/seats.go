@@ -263,13 +263,17 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 	case w.request.Visit != nil && !w.request.Visit.Allowed:
 		return rejection(lens.Forbidden, "a record of this edit is in another space, which this writer is cut off from")
 	case erased == nil && isApart && !w.lacksItsCreate():
-		return rejection(lens.Parted, "the edit's records are in different spaces, so its ops must be retried one by one")
+		return parted()
 	}
 	problem := cmp.Or(erased, taken)
 	for i := 0; i < len(w.edit.Ops) && problem == nil; i++ {
 		problem = cmp.Or(w.checkReferences(&w.edit.Ops[i]), w.checkFormerParents(&w.edit.Ops[i]))
 	}
 	return problem
+}
+
+func parted() *lens.Error {
+	return rejection(lens.Parted, "the edit's records are in different spaces, so its ops must be retried one by one")
 }
 
 // lacksItsCreate reports whether the edit is one op on top of a create that has not been applied. The resolver rejects it for that,

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -14,12 +15,14 @@ import (
 // An edit whose last op has a [lens.Transfer] is a move that a device has queued. It is decided in three steps:
 //
 //  1. The space that has the record tries the edit, as it would any other. If that is not rejected, it changes nothing, and stops with [MustMove].
-//  2. The carrier has the record moved, and sends the edit again with a [Moved] that says how that went. If the record or one below it
-//     has changed since step 1, the rules might now refuse the fields, so that step is taken again first.
-//  3. The edit follows its record, and is applied there. Or else it is rejected for the reason that the move was refused.
+//  2. The carrier has the record moved, and the edit travels with it. If the record or one below it has changed since step 1, the rules
+//     might now refuse the fields, so that step is taken again first. The new space applies the edit in the commit that takes the record
+//     in, or else refuses the move: see arrival.go. It does not ask the `allow` rules or the quotas again.
+//  3. The carrier sends the edit again, with a [Moved] that says how that went. The edit follows its record, and finds its receipt there.
+//     Or else it is rejected for the reason that the move was refused.
 //
-// So neither the move nor the fields take effect if either is refused. Step 3 does not ask the `allow` rules or the quotas again, since the
-// move cannot be taken back. They can still part if a change in the new space or a new rule makes the fields invalid, or the carrier dies there.
+// So neither the move nor the fields take effect if either is refused. Some edits do not travel, and are applied only in step 3: a bare move,
+// one that is decided again, one from a copy of release 0.1, and any that meets a node of release 0.4.
 
 // Moved says how the move that an edit asks for has ended. The zero Moved is about no edit.
 type Moved struct {
@@ -120,7 +123,8 @@ func (w *work) checkTransfer(e *edit, out *resolve.Outcome) *lens.Error {
 func (w *work) rejectTransfer(e *edit, problem *lens.Error) (*lens.Error, Stop) {
 	switch {
 	case problem == errMustMove:
-		w.reply.Search = Search{Named: []lens.Address{seat.Rebase(w.lastOp().Address, w.tx.Name(), "")}}
+		w.reply.Search = w.search()
+		w.reply.Search.Named = slices.Insert(w.reply.Search.Named, 0, seat.Rebase(w.lastOp().Address, w.tx.Name(), ""))
 		if len(w.edit.Ops) > 1 && w.isJudged() {
 			w.reply.Tried = w.position() - 1
 		}
@@ -136,7 +140,7 @@ func (w *work) rejectTransfer(e *edit, problem *lens.Error) (*lens.Error, Stop) 
 			return nil, MustAsk
 		}
 	}
-	if w.isGuest() && w.transfer().To == w.tx.Name() {
+	if w.isGuest() && w.transfer().To == w.tx.Name() && !w.isArriving {
 		problem = &lens.Error{Code: problem.Code, Reason: problem.Reason + " (the record is in its new space all the same)"}
 	}
 	return problem, NotStopped

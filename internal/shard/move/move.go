@@ -73,6 +73,23 @@ func Leaving(v *space.View) (m Move) {
 	return m
 }
 
+// Attach has an edit travel with the move that has just been frozen. It is a later field of the move's row, and so ends with that.
+func Attach(tx *lead.Tx, parcel *Parcel, edit []byte) {
+	parcel.Edit = edit
+	tx.Put(LeavingRows, moveRow, wire.Freeze(parcel.appendEdit(parcel.Move.append(nil))))
+}
+
+func leavingEdit(v *space.View) (edit []byte) {
+	v.Decode(LeavingRows, moveRow, func(r *wire.Reader) {
+		for new(Move).read(r); r.More(); {
+			if tag, field := r.Uint(), r.Text(); tag == editTag {
+				edit = []byte(field)
+			}
+		}
+	})
+	return edit
+}
+
 func leavingSeats(v *space.View) (addresses []lens.Address) {
 	v.Decode(LeavingRows, seatsRow, func(r *wire.Reader) { addresses = ReadAddresses(r) })
 	return addresses
@@ -95,6 +112,7 @@ const (
 	TooLarge              // the records are more than one move carries
 	StillLeaving          // the destination has yet to finish the move by which a seat last left it; this decides nothing
 	Over                  // the move was finished, or given up in a repair, before this step arrived
+	EditRefused           // the destination has not applied the parcel's edit
 )
 
 // A Reply is what the destination has decided.
@@ -145,6 +163,7 @@ func Pack(v *space.View) *Parcel {
 	}
 	parcel := newParcel(v, m)
 	parcel.fill(v, leavingSeats(v), math.MaxInt)
+	parcel.Edit = leavingEdit(v)
 	return parcel
 }
 

@@ -26,6 +26,8 @@ type Parcel struct {
 	// Entities are puts of those to which the travellers refer, and of the entries of their lists.
 	Entities []lens.Effect
 	uses     []entityUse
+	// Edit is empty unless the move stands or falls with an edit. It is then the request that the destination is to decide.
+	Edit []byte
 	// Bytes is about how large it is.
 	Bytes int
 }
@@ -131,6 +133,7 @@ func (p *Parcel) Encode() []byte {
 	b = wire.AppendList(wire.AppendList(b, p.Travellers, (*Traveller).append), p.Staying, wire.AppendAddress)
 	b = wire.AppendString(wire.AppendUint(b, entitiesTag), wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect)))
 	b = wire.AppendString(wire.AppendUint(b, usesTag), wire.Freeze(wire.AppendList(nil, p.uses, (*entityUse).append)))
+	b = p.appendEdit(b)
 	var times []byte
 	for receipt := range p.receipts {
 		times = receipt.Made.Append(times)
@@ -139,6 +142,13 @@ func (p *Parcel) Encode() []byte {
 		return b
 	}
 	return wire.AppendString(wire.AppendUint(b, timesTag), wire.Freeze(times))
+}
+
+func (p *Parcel) appendEdit(b []byte) []byte {
+	if len(p.Edit) == 0 {
+		return b
+	}
+	return wire.AppendString(wire.AppendUint(b, editTag), wire.Freeze(p.Edit))
 }
 
 // receipts ranges over those of all the travellers.
@@ -153,7 +163,7 @@ func (p *Parcel) receipts(yield func(*seat.Receipt) bool) {
 }
 
 // The tags of a parcel's later fields.
-const entitiesTag, usesTag, timesTag = 1, 2, 3
+const entitiesTag, usesTag, timesTag, editTag = 1, 2, 3, 4
 
 // DecodeParcel keeps the bytes. [Accept] changes a parcel's records, so work that may run again decodes it each time.
 func DecodeParcel(encoded []byte) (*Parcel, error) {
@@ -166,6 +176,8 @@ func DecodeParcel(encoded []byte) (*Parcel, error) {
 			if p.uses = wire.ReadList(&field, (*entityUse).read); field.Done() != nil {
 				r.Fail()
 			}
+		} else if tag == editTag {
+			p.Edit = []byte(field.Rest())
 		} else if tag == timesTag {
 			for receipt := range p.receipts {
 				receipt.Made.Read(&field)

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -72,6 +73,8 @@ type acceptance struct {
 	move.Reply
 	// IsBehind says that nothing was decided, since the destination lacks the parcel's catalog, or is in another epoch.
 	IsBehind bool
+	// Refusal says why the obstacle is [move.EditRefused]. It is nil if the edit could not be decided, or the reply is a repeat.
+	Refusal *lens.Error `json:",omitempty"`
 }
 
 // A Mover carries out the moves from the shards that its node leads, and decides those to them. If it dies, the next leader's goes on.
@@ -156,11 +159,13 @@ func (m *Mover) move(ctx context.Context, shard uint32, order moveOrder) (answer
 		})
 		if err == nil && parcel != nil {
 			answer.Records, answer.Bytes = len(parcel.Travellers), parcel.Bytes
-			answer.Departure, answer.Obstacle, err = m.carry(ctx, shard, parcel)
+			var accepted acceptance
+			answer.Departure, accepted, err = m.carry(ctx, shard, parcel)
+			answer.Obstacle, answer.Refusal = accepted.Obstacle, accepted.Refusal
 		}
 		if err != nil {
 			return answer, err
-		} else if parcel == nil || isOwn && (answer.Left != 0 || obstacles[answer.Obstacle] != nil) {
+		} else if parcel == nil || isOwn && (answer.Left != 0 || obstacles[answer.Obstacle] != nil || answer.Obstacle == move.EditRefused) {
 			m.unfinished.Delete(order.From)
 			return answer, nil
 		}
@@ -198,6 +203,9 @@ func (m *Mover) begin(shard uint32, tx *lead.Tx, order *moveOrder, answer *moveA
 	}
 	if parcel, answer.Obstacle = move.Freeze(tx, wanted, addresses); parcel != nil && joins != nil {
 		move.Join(tx, joins)
+	} else if parcel != nil && order.Queued != nil && len(order.Queued.Request) > 0 {
+		move.Attach(tx, parcel, order.Queued.Request)
+		files.Lend(tx, string(order.Queued.Body))
 	}
 	return parcel, nil
 }
@@ -293,19 +301,19 @@ func (m *Mover) family(shard uint32, tx *lead.Tx, order *moveOrder, key lens.Key
 	if answer.IsOutdated = order.Queued.isStale(tx.View, family); answer.IsOutdated {
 		return nil, nil
 	}
-	return family, nil
+	return order.Queued.withBirths(tx.View, family), nil
 }
 
 // carry takes a frozen parcel through the last two steps. If it gives neither a departure nor an obstacle, it has only got further.
-func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (done Departure, _ move.Obstacle, _ error) {
+func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (done Departure, _ acceptance, _ error) {
 	answer, err := Call(ctx, m.Client, parcel.To, acceptMethod, delivery{parcel.To, parcel.Encode()})
 	if err != nil {
-		return done, 0, err
+		return done, acceptance{}, err
 	} else if answer.IsBehind || answer.Obstacle == move.StillLeaving {
 		if err = m.inform(ctx, m.Of(parcel.To), parcel.Revision); err == nil && !m.Pause(ctx, movePoll) {
 			err = ctx.Err()
 		}
-		return done, 0, err
+		return done, acceptance{}, err
 	}
 	var ordering decide.Ordering
 	err = m.leader.DoRegardless(ctx, shard, parcel.From, func(tx *lead.Tx) error {
@@ -317,19 +325,35 @@ func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (d
 		return nil
 	})
 	m.decider.FollowUp(shard, ordering)
-	return done, answer.Obstacle, err
+	return done, answer, err
 }
 
-func (m *Mover) accept(ctx context.Context, shard uint32, d delivery) (answer acceptance, _ error) {
+// errEditRefused ends the transaction of an arrival whose edit has not been applied.
+var errEditRefused = errors.New("the edit of a move was not applied")
+
+// accept decides a move. One whose edit is not applied is taken back before it is committed, and is then refused.
+func (m *Mover) accept(ctx context.Context, shard uint32, d delivery) (acceptance, error) {
+	answer, err := m.acceptUnless(ctx, shard, d, move.None)
+	if refusal := answer.Refusal; errors.Is(err, errEditRefused) {
+		if answer, err = m.acceptUnless(ctx, shard, d, move.EditRefused); answer.Obstacle == move.EditRefused {
+			answer.Refusal = refusal
+		}
+	}
+	return answer, err
+}
+
+// acceptUnless makes one transaction that decides a move. It refuses it for any objection that is known already.
+func (m *Mover) acceptUnless(ctx context.Context, shard uint32, d delivery, known move.Obstacle) (answer acceptance, _ error) {
 	var arrived *move.Parcel
 	var ordering decide.Ordering
+	var edit decide.Arrival
 	err := m.leader.DoRegardless(ctx, shard, d.To, func(tx *lead.Tx) error {
 		defer m.standBack(tx)()
 		parcel, err := move.DecodeParcel(d.Parcel)
 		if answer, arrived = (acceptance{IsBehind: parcel.Epoch != tx.Epoch() || parcel.Revision > tx.Facts().Revision()}), nil; err != nil || answer.IsBehind {
 			return err
 		}
-		objection, isNew := move.None, false
+		objection, isNew := known, false
 		if tx.Quarantined() {
 			objection = move.Quarantined
 		} else if parcel.HasRecords() && m.decider.IsFull(shard, tx, parcel.Subject, parcel.Metered) || !files.HasRoom(tx.View, parcel.Files(), m.fileQuota) {
@@ -338,11 +362,17 @@ func (m *Mover) accept(ctx context.Context, shard uint32, d delivery) (answer ac
 		if answer.Reply, isNew = move.Accept(tx, parcel, objection); isNew {
 			arrived, ordering = parcel, m.decider.Welcome(tx, parcel.Keys())
 		}
-		return nil
+		if isNew && len(parcel.Edit) > 0 {
+			if edit, err = m.decider.Arrive(shard, tx, parcel.Edit); err == nil && !edit.IsApplied {
+				answer.Refusal, err = edit.Refusal, errEditRefused
+			}
+		}
+		return err
 	})
 	if err == nil && arrived != nil {
 		m.decider.Charge(shard, arrived.Subject, len(arrived.Travellers), arrived.Bytes)
 		m.decider.FollowUp(shard, ordering)
+		m.decider.NoteArrival(shard, edit)
 	}
 	return answer, err
 }

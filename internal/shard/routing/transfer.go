@@ -27,10 +27,33 @@ type queuedMove struct {
 	Obstacle *lens.Error
 	// Tried, unless it is 0, is the position after which the rules allowed the edit's fields.
 	Tried uint64 `json:",omitempty"`
+	// Request is empty unless the edit travels with its record. Births then has each record that it creates, after that one's parent.
+	Request, Births []byte `json:",omitempty"`
+	// Body is then that of the edit, whose files the old space must lend.
+	Body []byte `json:",omitempty"`
 }
 
 // maxTransferTries bounds how often an edit is tried again because its record has changed. One that never rests must move too.
 const maxTransferTries = 32
+
+// maxTravels bounds how often a move is tried with its edit, which the new space may be unable to decide at once. It then goes alone.
+const maxTravels = 2 * maxTransferTries
+
+// withBirths adds to a family the seats of the records that the edit creates below it.
+func (q *queuedMove) withBirths(v *space.View, family []lens.Address) []lens.Address {
+	if q == nil || len(q.Births) == 0 {
+		return family
+	}
+	isMoving := lens.SetOf(family)
+	for pairs := move.ReadAddresses(new(wire.NewReader(string(q.Births)))); len(pairs) >= 2; pairs = pairs[2:] {
+		for _, child := range unborn(v, pairs[0], pairs[1:2], new(move.Move)) {
+			if isMoving[seat.Rebase(pairs[0], "", v.Name())] && !isMoving[child] {
+				family, isMoving[child] = append(family, child), true
+			}
+		}
+	}
+	return family
+}
 
 // isStale reports whether any of the records that are to move has changed since the edit was tried.
 func (q *queuedMove) isStale(v *space.View, family []lens.Address) bool {
@@ -53,8 +76,8 @@ func (q *queuedMove) isStopped(v *space.View, order *moveOrder, key lens.Key, s 
 var transferCodes = map[move.Obstacle]lens.Code{move.IDTaken: lens.IDTaken, move.TooLarge: lens.TooLarge, move.OverQuota: lens.QuotaExceeded}
 
 // transfer has the record of the next edit moved, and notes how that has ended. It notes nothing if the edit must be tried again.
-func (k *carrier) transfer(ctx context.Context, record lens.Address, tried uint64) error {
-	run := &k.rest[0]
+func (k *carrier) transfer(ctx context.Context, trial *decide.Reply) error {
+	run, record := &k.rest[0], trial.Search.Named[0]
 	op, moved, err := k.untriedMove()
 	if err != nil {
 		return err
@@ -67,7 +90,10 @@ func (k *carrier) transfer(ctx context.Context, record lens.Address, tried uint6
 	delete(k.itineraries, run.Space) // its visits to the record are about to fail
 	order := k.orderFor(run, op, places[0].Space)
 	if k.waits < maxTransferTries {
-		order.Queued.Tried = tried
+		order.Queued.Tried = trial.Tried
+	}
+	if err := k.attachEdit(order.Queued, &trial.Search, moved); err != nil {
+		return err
 	}
 	end := func(refusal lens.Error) {
 		moved.Refusal, moved.IsUntried = refusal, false
@@ -83,12 +109,33 @@ func (k *carrier) transfer(ctx context.Context, record lens.Address, tried uint6
 	answer, err := k.order(ctx, k.Account, order)
 	if err != nil {
 		return err
-	} else if answer.IsOutdated {
+	} else if answer.IsOutdated || answer.Obstacle == move.EditRefused && answer.Refusal == nil {
 		return k.awaitMove(ctx)
 	} else if answer.Obstacle == move.Quarantined {
 		return obstacles[answer.Obstacle]
 	}
 	end(refusalOf(&answer))
+	return nil
+}
+
+// attachEdit has the next edit travel with its record, if it can. The search is that of its trial.
+func (k *carrier) attachEdit(q *queuedMove, search *decide.Search, moved decide.Moved) error {
+	run, err := k.rest[0].Slice(0, 1)
+	if err != nil || run.Redo != nil || len(search.Named) == 1 || k.waits >= maxTravels {
+		return err
+	}
+	var edit wire.Edit
+	body := new(wire.NewReader(run.Edits.Joined())).Text()
+	if err := edit.Decode(body); err != nil || len(edit.Ops) == 1 || isProvisional(&run) {
+		return err
+	}
+	request := k.request([]Run{run}, &decide.Visit{Named: search.Named[1:], Allowed: true, IsNewWriter: k.begun.Next <= 1})
+	request.Moved = decide.Moved{Numbered: moved.Numbered, Digest: moved.Digest}
+	var pairs []lens.Address
+	for _, birth := range search.Births {
+		pairs = append(pairs, birth.Parent, birth.Child)
+	}
+	q.Request, q.Births, q.Body = request.Encode(), wire.AppendList(nil, pairs, wire.AppendAddress), []byte(body)
 	return nil
 }
 
