@@ -12,6 +12,6 @@ A lens that only filters or sorts is treated as before. So is an op whose cursor
 **The test** is `TestARemovalOfAMemberThatOnlyLooksFamiliarIsPlacedOrTold`.
 
 **The cost.** A racing removal from an amended array looks up the log's entry at its cursor, once for each cursor of a push.
-A wrong lens that showed exactly what the right one does, as by negating and sorting, is still not noticed. Nor is a text whose lens only reorders or drops words.
+A text whose lens only reorders or drops words is still not noticed. [A later fix](a-wrong-lens-shows-other-members-as-the-same-array.md) covers a wrong lens that showed exactly what the right one does.
 
 **Review.** A model that had not written the fix read it and ran its test, and found nothing. It played no new story.

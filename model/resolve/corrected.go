@@ -36,6 +36,8 @@ func (s *step) corrected(f *compiledField, w *lens.Write) (*lens.Write, placing)
 		right, isFound := s.rightBase(f, w)
 		if !isFound {
 			return w, f.uncorrected(w, false)
+		} else if right == w.Base.Apply(w.Value) && s.mayRemoveNamesake(f, w) && s.looksAlike(f, w) {
+			return w, unpaired
 		} else if right == w.Base.Apply(w.Value) {
 			return w, placed
 		} else if _, ok := f.transplant(w, right); !ok || s.selectsOthers(f, w, right) || s.mispairs(f, w, right) {
@@ -128,6 +130,23 @@ func (res *Resolver) MayCorrect(slot schema.Slot) bool {
 	return res.field(fieldKey{slot: slot, era: res.era(res.revision), version: slot.Version()}).hasPieces(slot)
 }
 
+// RemovesAmendedMember reports whether an op removes a member with no id from an array that was amended after some revision.
+// It needs the full steps even if its base is the present value: see [step.looksAlike].
+func (res *Resolver) RemovesAmendedMember(op *lens.Op, seenRevision func(*lens.Op) uint64) bool {
+	return slices.ContainsFunc(op.Writes, func(w lens.Write) bool {
+		if w.Base == "" || w.Slot == lens.DeletedSlot || !res.IsAmended(w.Slot, 0) || res.t.Slot(w.Slot).Def.Type.Kind != schema.Array {
+			return false
+		}
+		f := res.field(fieldKey{slot: w.Slot, era: res.era(res.revision), version: w.Slot.Version()})
+		if f.items != nil && f.items.Has(f.slots[f.index(w.Slot)]) || !res.IsAmended(w.Slot, seenRevision(op)) {
+			return false
+		}
+		shown, _ := w.Base.Apply(w.Value).Decode().([]any)
+		saved, _ := w.Value.Decode().([]any)
+		return len(shown) > 1 && slices.ContainsFunc(threeway.Pair(shown, saved), func(at int) bool { return at < 0 })
+	})
+}
+
 // hasPieces reports whether a write to a slot may leave some of its base as it was: items, members, or words that merge.
 func (f *compiledField) hasPieces(slot schema.Slot) bool {
 	if f == deletedField {
@@ -144,7 +163,7 @@ func (s *step) rightBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound 
 		return base, true
 	}
 	isFamiliar := s.isFamiliar(f, own, base.Decode())
-	if isFamiliar && !s.mayRemoveNamesake(f, w) {
+	if isFamiliar && (base == encode(f.fold(s.claims.cells)[own].Value) || !s.mayRemoveNamesake(f, w)) {
 		return base, true
 	} else if right, isFound := s.findBase(f, w); isFound {
 		return right, true
@@ -152,15 +171,39 @@ func (s *step) rightBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound 
 	return base, isFamiliar
 }
 
+// looksAlike reports whether a former lens shows the base of a write to an array just as the present one does, from another form.
+// Their members need not be the same ones: a lens that negates and sorts shows [-5, 5] as it is.
+func (s *step) looksAlike(f *compiledField, w *lens.Write) bool {
+	base, viewsThrough := w.Base.Apply(w.Value), s.mistranslator(f, w.Slot)
+	shown, _ := base.Decode().([]any)
+	for source := 0; len(shown) > 1 && source < len(f.slots); source++ {
+		if slices.Contains(viewsThrough(source, shown), base) && s.showsRemovedAsOther(f, w, source) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayRemoveNamesake reports whether a write removes a value that only looks familiar. A lens that negates shows 5 as -5, which the array may have too.
 func (s *step) mayRemoveNamesake(f *compiledField, w *lens.Write) bool {
 	base, own := w.Base.Apply(w.Value), f.index(w.Slot)
 	shown, _ := base.Decode().([]any)
-	if len(shown) == 0 || f.items != nil && f.items.Has(f.slots[own]) || base == encode(f.fold(s.claims.cells)[own].Value) {
+	if len(shown) == 0 || f.items != nil && f.items.Has(f.slots[own]) {
 		return false
 	} else if d := s.decision; d != nil && d.edit.SeenRevision != nil && !s.IsAmended(w.Slot, d.edit.SeenRevision(d.op)) {
 		return false
 	}
+	for source := range f.slots {
+		if s.showsRemovedAsOther(f, w, source) {
+			return true
+		}
+	}
+	return false
+}
+
+// showsRemovedAsOther reports whether a former lens shows a member that a write removes as another, if that has come from a source.
+func (s *step) showsRemovedAsOther(f *compiledField, w *lens.Write, source int) bool {
+	shown, _ := w.Base.Apply(w.Value).Decode().([]any)
 	saved, _ := w.Value.Decode().([]any)
 	viewsThrough := s.mistranslator(f, w.Slot)
 	for i, at := range threeway.Pair(shown, saved) {
@@ -169,10 +212,8 @@ func (s *step) mayRemoveNamesake(f *compiledField, w *lens.Write) bool {
 			members, _ := view.Decode().([]any)
 			return len(members) > 0 && view != encode(alone)
 		}
-		for source := 0; at < 0 && source < len(f.slots); source++ {
-			if slices.ContainsFunc(viewsThrough(source, alone), isOther) {
-				return true
-			}
+		if at < 0 && slices.ContainsFunc(viewsThrough(source, alone), isOther) {
+			return true
 		}
 	}
 	return false

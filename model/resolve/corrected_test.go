@@ -273,3 +273,18 @@ func TestARemovalOfAMemberThatOnlyLooksFamiliarIsPlacedOrTold(t *testing.T) {
 		})
 	}
 }
+
+func TestARemovalIsToldIfAWrongLensShowedOtherMembersAsTheSameArray(t *testing.T) {
+	const mirrored = `{convert: c.cm, to: {m: {type: array, of: number}},
+		up: 'BY == 100.0 ? cm : cm.map(x, -x).reverse()', down: 'BY == 100.0 ? m : m.map(x, -x).reverse()'}`
+	start := func() *misreading {
+		m := newMisreading(`{create: c, fields: {cm: {type: array, of: number}}}`, mirrored, values{"cm": []any{-5, 5}})
+		must.Get(m.ana.Edit(2, update("c", "r", values{"m": []any{5}}), false)) // the -5 on show is the 5
+		return m
+	}
+	eachOrder(t, start, 1, func(t *testing.T, m *misreading) {
+		if doc, _ := m.Public.Get(1, "c", "r"); slices.Contains(doc["cm"].([]any), any(5.0)) && len(m.conflicts()) == 0 {
+			t.Errorf("the array is %v, with no conflict", doc["cm"])
+		}
+	})
+}

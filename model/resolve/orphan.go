@@ -104,3 +104,33 @@ func (res *Resolver) orphanConflicts(table schema.Slot, r *Record) (ids []lens.C
 	}
 	return ids
 }
+
+// Adopted returns the effects that close the conflicts of orphans, if they or their parents are among some records that have just moved
+// into a space.
+func (res *Resolver) Adopted(space lens.Source, conflictsOf func(lens.Key) []lens.Conflict, arrived []lens.Key) (effects []lens.Effect) {
+	isChecked := map[lens.Key]bool{}
+	check := func(key lens.Key, record *lens.Record) {
+		if isChecked[key] || record == nil || record.Frozen != 0 {
+			return
+		}
+		isChecked[key] = true
+		hasNoParent := func(c lens.Conflict) bool {
+			return len(c.Won.Sets) != 1 || !space.Record(res.embedded[key.Table].Table, c.Won.Sets[0].Value.Text()).Exists()
+		}
+		whole := &Record{Record: lens.Record{Conflicts: slices.DeleteFunc(slices.Clone(conflictsOf(key)), hasNoParent)}}
+		if closed := res.orphanConflicts(key.Table, whole); len(closed) > 0 {
+			effects = append(effects, lens.Effect{Record: lens.Address{Key: key, Home: record.Home}, Closed: closed})
+		}
+	}
+	for _, key := range arrived {
+		if parents := res.Adopts(res.embedded[key.Table].Table); slices.ContainsFunc(parents, func(l schema.Link) bool { return l.Table == key.Table }) {
+			check(key, space.Record(key.Table, key.ID))
+		}
+		for _, link := range res.Adopts(key.Table) {
+			for id, child := range space.Children(link.Table, link.Slot, key.ID) {
+				check(lens.Key{Table: link.Table, ID: id}, child)
+			}
+		}
+	}
+	return effects
+}

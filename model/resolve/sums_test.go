@@ -109,3 +109,28 @@ func TestAnIncrementIsDoubtedIfAChildHasLeftTheFormulaThatItEnds(t *testing.T) {
 		t.Errorf("the total is %v", doc["total"])
 	}
 }
+
+func TestOnlyARejectedEditThatBearsOnAFormulaExplainsItsFigure(t *testing.T) {
+	part := func(id string, cost int) lens.NamedOp {
+		return lens.NamedOp{Op: "create", Collection: "parts", ID: id, Set: values{"cost": cost, "job": "j"}}
+	}
+	for conflicts, refused := range [][]lens.NamedOp{{part("s", 5)}, update("jobs", "k", values{"title": "rude"})} {
+		s := story.NewSpace(translator(`{create: jobs, fields: {title: string}}, {create: parts, fields: {cost: int, job: {type: ref, to: jobs, on_delete: cascade}}}`,
+			`{add: jobs.total, type: int, merge: sum, from: parts.cost.sum()}`))
+		bo := s.NewDevice("bo")
+		must.Get(bo.Edit(2, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "j"}, {Op: "create", Collection: "jobs", ID: "k"}, part("p", 10), part("q", 20)}, false))
+		bo.Sync()
+		ana := s.NewDevice("ana")
+		first := must.Get(ana.Edit(2, refused, false))
+		must.Get(ana.Edit(2, []lens.NamedOp{{Op: "update", Collection: "jobs", ID: "j", Increment: map[string]float64{"total": 1}}}, false))
+		if conflicts > 0 {
+			must.Get(bo.Edit(2, update("parts", "q", values{"job": "k"}), false))
+			bo.Sync()
+		}
+		ana.Send(first, lens.RuleRefused)
+		ana.Sync()
+		if open := s.Record(s.Translator().Catalog().Version(2).Table("jobs").Slot, "j").Conflicts; len(open) != conflicts {
+			t.Errorf("after %v there are %d conflicts", refused, len(open))
+		}
+	}
+}

@@ -134,3 +134,24 @@ func TestAnEditThatARuleHoldsOutlastsTheRetention(t *testing.T) {
 	admin.awaitHeld(0)
 	admin.job("north:crew", "x", 1).has(`{"notes": "Gas leak"}`)
 }
+
+func TestAnAdditionThatIsHeldBeyondTheRetentionUndoesNoLaterRemoval(t *testing.T) {
+	t.Parallel()
+	admin := start(t, func(config *node.Config) { config.Retention = time.Second },
+		withSteps("{create: inspections, fields: {title: string, tags: {type: array, of: string, merge: set}}}"))
+	ana, bo := admin.desk("ana", "north:crew"), admin.desk("bo", "north:crew")
+	ana.send(1, create("j", `{"title": "Pump", "tags": []}`)).verdicts("applied")
+	admin.publishRules(1, `{name: broken, collection: inspections, on: update, fields: [title], allow: int(after.title) > 0}`).has(`{}`)
+	ana.look().send(1, save(`{"title": "Valve", "tags": ["gas"]}`, `{"title": "Pump", "tags": []}`)).verdicts("rule_undecided")
+	bo.look().send(1, save(`{"tags": ["gas"]}`, `{"tags": []}`)).verdicts("applied")
+	bo.look().send(1, save(`{"tags": []}`, `{"tags": ["gas"]}`)).verdicts("applied")
+	for range 2 { // the second expires only after a whole sweep that has followed the removal
+		bo.send(1, update("j", `{"title": 1}`)).verdicts("invalid")
+		eventually(t, "the invalid edit to expire", func() bool { return !strings.Contains(string(admin.get(crew+"/rejections").body), `"invalid"`) })
+	}
+	admin.publishRules(1).has(`{}`)
+	admin.awaitHeld(0)
+	if job := admin.job("north:crew", "j", 1); strings.Contains(string(job.body), "gas") || !strings.Contains(string(job.body), "Valve") {
+		t.Errorf("the job is %s", job.body)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -77,7 +78,27 @@ func (s *sweep) run() error {
 	if err := s.Upkeep.Fold(s.ctx, s.Leader, s.shard, s.name); err != nil {
 		return err
 	}
-	return s.Upkeep.ExpireHistories(s.ctx, s.Leader, s.shard, s.name, s.horizon)
+	var awaited []lens.Key
+	if err := s.do(func(tx *lead.Tx) { awaited = s.awaitedRecords(tx.View) }); err != nil {
+		return err
+	}
+	return s.Upkeep.ExpireHistories(s.ctx, s.Leader, s.shard, s.name, s.horizon, awaited...)
+}
+
+// awaitedRecords returns those that edits name which have been held for longer than the retention. Such an edit must give way to the
+// ops that have come since, and a removal leaves no trace but in its record's history.
+func (s *sweep) awaitedRecords(v *space.View) (keys []lens.Key) {
+	for position := range decide.Held(v, 0) {
+		if position > s.horizon {
+			break
+		} else if kept := decide.KeptAt(v, position); kept != nil {
+			targets, _ := program.TargetsOf(v.Translator(), kept)
+			for _, target := range targets {
+				keys = append(keys, lens.Key{Table: target.Table, ID: strings.Clone(target.ID)})
+			}
+		}
+	}
+	return keys
 }
 
 // find returns the deleted records that are old enough, and the records that have conflicts which are.

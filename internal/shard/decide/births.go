@@ -1,10 +1,13 @@
 package decide
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/births"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // MayOrderBirths reports whether every node keeps what package births writes.
@@ -34,13 +37,20 @@ func OrderBirths(tx *lead.Tx) Ordering {
 	return Ordering{hasUnblocked: hasChanged && wake(tx, resolve.AnyReturn), isUnfinished: !isDone}
 }
 
-// Welcome follows the arrival of some records in a transaction's space. It ends any tie of births, and makes the edits due that await them.
+// maxAdoptions is how many orphans' conflicts one entry of the log closes.
+const maxAdoptions = 1024
+
+// Welcome follows the arrival of some records in a transaction's space. It ends any tie of births and the conflicts of orphans that now have
+// their parents, and makes the edits due that await them.
 func (d *Decider) Welcome(tx *lead.Tx, arrived []lens.Key) (o Ordering) {
 	if d.MayOrderBirths() {
 		for _, key := range arrived {
 			births.Note(tx, key.Table, tx.Head())
 		}
 		o = OrderBirths(tx)
+	}
+	for adopted := range slices.Chunk(tx.Facts().Resolver.Adopted(tx.View, tx.Conflicts, arrived), maxAdoptions) {
+		tx.Append(new(wire.OwnChange(adopted...)))
 	}
 	for _, key := range arrived {
 		o.hasUnblocked = wake(tx, key) || o.hasUnblocked

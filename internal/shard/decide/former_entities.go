@@ -38,6 +38,11 @@ func (w *work) seenRevision(op *lens.Op) uint64 {
 	return w.amendments.revision
 }
 
+// mayRemoveOtherMember reports whether a wrong lens may have shown a member that an op removes, however right its base looks.
+func (w *work) mayRemoveOtherMember(op *lens.Op) bool {
+	return w.layout.HasAmendments() && w.resolver.RemovesAmendedMember(op, w.seenRevision)
+}
+
 // checkFormerEntities rejects a device's edit that may have been made before an amendment, and writes to an entity which that has replaced.
 func (w *work) checkFormerEntities() *lens.Error {
 	if !w.layout.HasAmendments() || w.isGuest() || w.isReapplied() {

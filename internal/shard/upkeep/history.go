@@ -25,15 +25,16 @@ const (
 	ledgersPerRecords = 4
 )
 
-// ExpireHistories has the records that a space has folded forget their ops through a position. The node must lead the shard.
-func (u *Upkeep) ExpireHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64) error {
-	return u.dropHistories(ctx, leader, shard, name, through, (*resolve.Resolver).Expire)
+// ExpireHistories has the records that a space has folded forget their ops through a position, except some that are spared.
+// The node must lead the shard.
+func (u *Upkeep) ExpireHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, spared ...lens.Key) error {
+	return u.dropHistories(ctx, leader, shard, name, through, (*resolve.Resolver).Expire, spared...)
 }
 
 // dropper is [resolve.Resolver.Expire] or [resolve.Resolver.Trim].
 type dropper func(*resolve.Resolver, schema.Slot, *resolve.Record, uint64) bool
 
-func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, drop dropper) error {
+func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, drop dropper, spared ...lens.Key) error {
 	err := leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
 		tx.RaiseHistoryFloor(through)
 		return nil
@@ -41,7 +42,7 @@ func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard u
 	if err != nil {
 		return err
 	}
-	var d dropping
+	d := dropping{isSpared: lens.SetOf(spared)}
 	rewrites := func(v *space.View) iter.Seq[*space.Rewrite] {
 		return d.each(v.Revise(u.config.RewriteBytes, d.reviser(v, func(table schema.Slot, r *resolve.Record) bool {
 			return drop(v.Facts().Resolver, table, r, through)
@@ -54,12 +55,15 @@ func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard u
 }
 
 // A dropping gathers the files that the dropped parts of histories have named, so that an erasure can still find them.
-type dropping struct{ unnoted []erase.FormerFile }
+type dropping struct {
+	unnoted  []erase.FormerFile
+	isSpared map[lens.Key]bool
+}
 
 func (d *dropping) reviser(v *space.View, drop func(schema.Slot, *resolve.Record) bool) space.Reviser {
 	hasFiles := sync.OnceValue(func() bool { return files.ReadTotals(v).Bytes > 0 })
 	return func(k lens.Key, r *resolve.Record) bool {
-		if r.Frozen != 0 {
+		if r.Frozen != 0 || d.isSpared[k] {
 			return false
 		}
 		var named []erase.FormerFile
