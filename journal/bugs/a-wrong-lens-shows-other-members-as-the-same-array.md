@@ -7,6 +7,7 @@
 **The cause.** A write whose base is the present value was taken for one that no lens had misled. It did not even reach the resolver.
 
 **The fix.** If a former lens shows the whole base as the present one does, but a removed member alone as another, the members count as unpaired. The write stands, and its conflict offers the former array. So that it is noticed, a removal from an amended array of plain values takes the full steps until its device has read an edit from after the amendment.
+Our first try failed the law that the same lenses replay to the same conflicts, since a replay cannot ask what a cursor had reached. The finding is now in the op's note.
 To correct the write instead would be a guess, since a cursor in a quiet space does not show which lens its device had.
 
 **The tests** are `TestARemovalIsToldIfAWrongLensShowedOtherMembersAsTheSameArray` in `model/resolve`, and "a removal is told if a wrong lens showed other members as the same array" in `lab/bugs/amendments.test.js`.

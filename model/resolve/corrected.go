@@ -36,16 +36,26 @@ func (s *step) corrected(f *compiledField, w *lens.Write) (*lens.Write, placing)
 		right, isFound := s.rightBase(f, w)
 		if !isFound {
 			return w, f.uncorrected(w, false)
-		} else if right == w.Base.Apply(w.Value) && s.mayRemoveNamesake(f, w) && s.looksAlike(f, w) {
-			return w, unpaired
 		} else if right == w.Base.Apply(w.Value) {
-			return w, placed
+			return w, s.placingOfLookalike(f, w, true)
 		} else if _, ok := f.transplant(w, right); !ok || s.selectsOthers(f, w, right) || s.mispairs(f, w, right) {
 			return w, f.uncorrected(w, true)
 		}
 		s.note.bases = append(s.note.bases, lens.Set{Slot: w.Slot, Value: right})
 	}
-	return f.asNoted(w, &s.note), placed
+	return f.asNoted(w, &s.note), s.placingOfLookalike(f, w, false)
+}
+
+// placingOfLookalike returns the placing of a write whose base is right, but may have been shown by a wrong lens too. That is noted,
+// since a replay cannot ask what the op's cursor had reached. Unless mayLook is set, it goes by the note alone.
+func (s *step) placingOfLookalike(f *compiledField, w *lens.Write, mayLook bool) placing {
+	if slices.Contains(s.note.misled, w.Slot) && w.Base != "" && f.slots[f.index(w.Slot)].Def.Type.Kind == schema.Array {
+		return unpaired
+	} else if !mayLook || s.repair != nil && !s.IsAmended(w.Slot, s.revision) || !s.mayRemoveNamesake(f, w) || !s.looksAlike(f, w) {
+		return placed
+	}
+	s.note.misled = append(s.note.misled, w.Slot)
+	return unpaired
 }
 
 // uncorrected returns what is known of a write that could not be corrected, although its base may have been found.
