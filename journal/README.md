@@ -400,3 +400,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [The slice, before and after the work on the storm's tail](fifth-speed-results.md)
 - [An independent test of the speed work](independent-test-of-the-speed-work.md)
 - [A second reading of the speed work](second-reading-of-the-speed-work.md)
+- [Seed 7000495 of the law of a record's life](tracing-seed-7000495.md)

@@ -1876,3 +1876,11 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A job that is raised and archived offline never reaches the database, and is not listed](source-says-nothing-of-a-record-that-left-before-it-had-a-row.md)
 - [The delete of a row leaves its record on old tablets if the source's version filters that out](source-takes-a-filtered-record-for-deleted.md)
 - [An upsert puts a moved child below a job that has stayed behind](upsert-strands-a-moved-child.md)
+- [The conflict over a backlog's figures offers only the first](a-backlogs-conflict-offers-its-first-figure.md)
+- [An addition that is held beyond the retention undoes a later removal](a-long-held-addition-undoes-a-removal.md)
+- [To put back a nested item does not close the conflict over its removal](a-nested-items-conflict-outlives-its-return.md)
+- [A quiet space rejects a new write to an entity that an amendment has split](a-quiet-space-rejects-a-new-write-to-a-split-entity.md)
+- [A removal takes the wrong member if a wrong lens showed the very same array](a-wrong-lens-shows-other-members-as-the-same-array.md)
+- [An offline edit stores the former id of a computed row](an-offline-edit-stores-a-computed-rows-former-id.md)
+- [An orphan's conflict stays open once its parent has moved in](an-orphans-conflict-outlives-its-parents-arrival.md)
+- [Any rejected edit hid that a sum had started without a child](any-rejection-hides-a-sums-missing-child.md)

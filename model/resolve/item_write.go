@@ -231,11 +231,27 @@ func (s *step) adoptClaims(own *fieldClaims, result array.Result) {
 			closed = append(closed, c.ID())
 		}
 	}
-	s.close(closed...)
+	s.close(append(closed, s.undoneRemovals(result.RestoredIn)...)...)
 	s.reportAll(result.Opened)
 	if result.Strayed && s.decision != nil {
 		s.decision.out.Stray = true
 	}
+}
+
+// undoneRemovals returns the conflicts over removals inside some outermost items, if all of their lost sides is on show again.
+func (s *step) undoneRemovals(inside []string) (ids []lens.ConflictID) {
+	s.readsBeyondHeads = s.readsBeyondHeads || len(inside) > 0
+	isMissing := func(lost lens.Set) bool {
+		f := s.fieldOf(lost.Slot)
+		return f == nil || !items.Includes(f.fold(s.claims.cells)[f.index(lost.Slot)].Value, lost.Value.Decode())
+	}
+	for i := 0; len(inside) > 0 && i < len(s.record.Conflicts); i++ {
+		c := &s.record.Conflicts[i]
+		if c.Kind == lens.Hidden && slices.Contains(inside, c.Item) && len(c.Lost.Sets) > 0 && !array.HidesOutermost(c) && !slices.ContainsFunc(c.Lost.Sets, isMissing) {
+			ids = append(ids, c.ID())
+		}
+	}
+	return ids
 }
 
 // settleItem decides the present op, which settles a conflict about items. The step has closed that, and has its first position.

@@ -229,6 +229,8 @@ func (r *resolution) restore(st *site, p path, isTold bool) any {
 	if len(p) == 1 {
 		r.result.Restored = append(r.result.Restored, p.top())
 		r.result.Opened = slices.DeleteFunc(r.result.Opened, func(c lens.Conflict) bool { return c.Item == p.top() && HidesOutermost(&c) })
+	} else {
+		r.result.RestoredIn = append(r.result.RestoredIn, p.top())
 	}
 	st.grafts, n.ghost = append(st.grafts, graft{paths, ghost}), nil
 	n.add(claim{by: r.by, kind: added})

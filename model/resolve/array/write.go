@@ -92,6 +92,8 @@ type Result struct {
 	Strayed bool
 	// Restored are the outermost items that have been put back.
 	Restored []string
+	// RestoredIn are the outermost items inside which one has been put back.
+	RestoredIn []string
 }
 
 // Write resolves a write to a slot that the field [Field.Has].
