@@ -189,6 +189,17 @@ func (c *Client) Known(ctx context.Context, space, collection string, version ui
 	return c.askKnown(ctx, space, collection, version, model.IDs{IDs: ids})
 }
 
+// HasFile reports whether a file has arrived in a space.
+func (c *Client) HasFile(ctx context.Context, space, hash string) (bool, error) {
+	response, err := c.Do(ctx, http.MethodGet, spacePath(space, "files", hash), nil)
+	if Is(err, model.NotArrived) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, response.Body.Close()
+}
+
 // Marked returns the ids with any of some marks whose records have moved or been erased.
 func (c *Client) Marked(ctx context.Context, space, collection string, version uint32, marks []string) ([]string, error) {
 	return c.askKnown(ctx, space, collection, version, model.IDs{IDs: []string{}, Marks: marks})

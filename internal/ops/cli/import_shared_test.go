@@ -2,12 +2,14 @@ package cli_test
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -446,5 +448,21 @@ func TestARowCannotGiveAMovedChildAParentThatHasStayed(t *testing.T) {
 			must.Get(upsert(part))
 			next.shows("checks", "c", "part", part)
 		}
+	})
+}
+
+func TestARowCannotGiveAMovedRecordAFileThatItsNewSpaceLacks(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.plan, type: file}")
+		path, hash := filepath.Join(t.TempDir(), "plan"), fmt.Sprintf("%x", sha256.Sum256([]byte("plan")))
+		must.Do(t, os.WriteFile(path, []byte("plan"), 0o600))
+		ref := "sha256:" + hash + ":4:text/plain"
+		d.upsert("id,title\nj,Pump\n", 0)
+		next := d.moved("j")
+		must.Do(t, d.client.UploadFile(d.Context(), d.space, hash, path))
+		next.refuse("a.csv", "id,plan\nj,"+ref+"\n", "upload it there", "--upsert", "--version=2", "--space", d.space)
+		must.Do(t, d.client.UploadFile(d.Context(), next.space, hash, path))
+		d.succeed("a.csv", "id,plan\nj,"+ref+"\n", "1 updated", "--upsert", "--version=2")
+		next.shows("parts", "j", "plan", ref)
 	})
 }

@@ -81,7 +81,7 @@ func (r *run) lookUp(ctx context.Context, space *spaceState, rows []*item) error
 			return err
 		} else if !it.exists || len(it.differs)+len(it.claims) > 0 {
 			it.err = cmp.Or(it.err, r.checkReferences(it, taken))
-			if err := r.checkNewParents(ctx, it); err != nil {
+			if err := cmp.Or(r.checkNewParents(ctx, it), r.checkNewFiles(ctx, it)); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // doubtfulReferences returns the records to which a row refers by what looks like an id that a program has spoiled.
@@ -55,6 +57,27 @@ func (r *run) checkNewParents(ctx context.Context, it *item) error {
 			return err
 		} else if seen.Space != it.space || seen.Absence == admin.Missing {
 			it.err = fmt.Errorf("its record has moved to %s, and its new %s, %.60q, is not there: move that too, or give the row a new id", it.space, path, id)
+		}
+	}
+	return nil
+}
+
+// checkNewFiles makes a row bad that has followed its record to another space, and gives it a file which is not there.
+// A file follows only an edit that was sent to the space which has it.
+func (r *run) checkNewFiles(ctx context.Context, it *item) error {
+	if !r.Upsert || !it.hasFollowed || it.err != nil || it.record == nil {
+		return nil
+	}
+	had := schema.HashesOfRefs(expr.ToJSON(it.record.content(false)))
+	for _, hash := range schema.HashesOfRefs(expr.ToJSON(it.row.content(false))) {
+		if slices.Contains(had, hash) {
+			continue
+		}
+		hasArrived, err := r.Client.HasFile(ctx, it.space, hash)
+		if err != nil && !admin.Is(err, model.Forbidden) {
+			return err
+		} else if !hasArrived {
+			it.err = fmt.Errorf("its record has moved to %s, which does not have the file %s: upload it there", it.space, hash)
 		}
 	}
 	return nil

@@ -32,7 +32,7 @@ func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting
 	removal, own := isReported, key{t.name, id}
 	if t.parent == nil {
 		return isReported, nil
-	} else if t.writesBack() && f.mayBeRemoved(own, seen.Absence) {
+	} else if t.writesBack() && f.mayBeRemoved(t, own, seen.Absence) {
 		removal = isRemoved
 	}
 	if seen.Absence == admin.Deleted {
@@ -64,10 +64,15 @@ func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting
 
 // mayBeRemoved reports whether a record's absence can be the field's doing. One that is merely missing may have been lost.
 // One whose row may be newer than its delete is listed, and stays so until an edit removes it or an operator deletes its line.
-func (f *fates) mayBeRemoved(k key, why admin.Absence) bool {
+// One with several parents takes such an edit too, since a move deletes a child that is hidden with the parent that stays.
+func (f *fates) mayBeRemoved(t *table, k key, why admin.Absence) bool {
+	if why == admin.Erased || f.leads[k].IsRemoval {
+		return why != admin.Missing
+	}
 	_, isListed := f.listed[k]
-	isInDoubt := (isListed || f.leads[k].MayBeOlder) && !f.leads[k].IsRemoval && why != admin.Erased
-	return why != admin.Missing && !isInDoubt
+	parents, _ := f.merging.LinksToFollow(f.Version, t.shape.Slot)
+	mayBeByMove := why == admin.Deleted && len(parents) > 1
+	return why != admin.Missing && !isListed && !f.leads[k].MayBeOlder && !mayBeByMove
 }
 
 // whyAbsent is the reason in a line of the kind deleted.

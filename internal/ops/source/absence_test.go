@@ -132,3 +132,25 @@ func TestADeleteOfARecordThatAFilterHidesIsListed(t *testing.T) {
 		return w.sql(problems)
 	})
 }
+
+func TestAMoveDeletesNoRowOfAChildThatItsOtherParentHides(t *testing.T) {
+	w := newWorld(t)
+	w.publishes(`{version: 3, steps: [{create: checks, fields: {
+		asset: {type: ref, to: spares, on_delete: cascade}, job: {type: ref, to: jobs, on_delete: cascade}, remark: string}}]}`)
+	w.version = 3
+	w.sql(`CREATE TABLE spare (id text PRIMARY KEY, crew text); INSERT INTO spare VALUES ('x1', 'a'), ('x2', 'a');
+		CREATE TABLE checks (id text PRIMARY KEY, asset text, job text, remark text); INSERT INTO checks VALUES ('c1', 'x1', 'j1'), ('c2', 'x2', 'j2')`)
+	s := w.source()
+	s.Version, s.Columns = 3, []string{"status=state"}
+	s.Tables, s.WriteBack = append(s.Tables, "spare=spares", "checks"), append(s.WriteBack, "checks.remark")
+	w.follow(s)
+	w.hears("following")
+	w.writes("d1:a", "delete", "spares", "x1", nil)
+	w.selects("x1 deleted", problems)
+	w.sql("UPDATE wo SET crew = 'b' WHERE id = 'j1'")
+	w.shows("d1:b", "jobs", "j1", fields{"crew": "b"})
+	w.writes("d1:a", "restore", "spares", "x1", nil)
+	w.selects("c1 deleted", problems)
+	w.writes("d1:a", "delete", "checks", "c2", nil)
+	w.selects("c1", "SELECT id FROM checks")
+}

@@ -1,0 +1,13 @@
+# To reassign a job deletes the rows of its visits that a deleted asset hides
+
+**Who found it.** An independent test of the connectors, by a model.
+
+**How it showed.** A visit had a job and an asset for parents, and a technician deleted the asset. The database then gave the job to another crew. The source deleted the visit's row, and listed nothing.
+
+**The cause.** A move deletes a child that is hidden with the parent which stays. The source took every deleted child for one that the field had deleted.
+
+**The fix** is in `mayBeRemoved` in `internal/ops/source/absence.go`. A deleted child with several parents loses its row only if the feed has brought the edit that deleted it. Otherwise the row stays, and is listed as `deleted`.
+
+**The test** is `TestAMoveDeletesNoRowOfAChildThatItsOtherParentHides`.
+
+**The cost.** If such a child was deleted while it was hidden, or the log was trimmed before the source read that, an operator must delete its row.
