@@ -1884,3 +1884,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An offline edit stores the former id of a computed row](an-offline-edit-stores-a-computed-rows-former-id.md)
 - [An orphan's conflict stays open once its parent has moved in](an-orphans-conflict-outlives-its-parents-arrival.md)
 - [Any rejected edit hid that a sum had started without a child](any-rejection-hides-a-sums-missing-child.md)
+- [The source crashes PostgreSQL when it streams rows from before a column's type was changed](source-crashes-postgresql-after-a-comparison.md)
+- [To reassign a job deletes the rows of its visits that a deleted asset hides](source-deletes-the-row-of-a-child-that-a-move-deletes.md)
+- [A visit with a job and no asset never leaves the database](source-knows-only-one-parent-of-a-child.md)
+- [An upsert gives a moved job a file that nobody can fetch](upsert-gives-a-moved-record-a-file-that-stays-behind.md)

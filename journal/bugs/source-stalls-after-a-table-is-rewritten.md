@@ -17,6 +17,8 @@
 Two things could make that inexact. An open transaction's earlier rows are left out if the publication has changed since, and have the former labels if an enum has, since neither change waits for a table's writers. Those cases still make a slot.
 And the stream brings a commit as soon as it is in the WAL, while its session may wait for a standby and no snapshot shows it. A comparison would then take it back, and the stream would never bring it again. So the source now sends a transaction only once the database shows it.
 
+**What went wrong.** The first version streamed on the connection that had just read the tables, and [crashed PostgreSQL](source-crashes-postgresql-after-a-comparison.md).
+
 **The tests** are `TestAComparisonWaitsForNoOpenTransactionAndCountsEachOnce` and `TestACommitIsSentOnlyOnceTheDatabaseShowsIt`. `TestAComparisonWaitsForTheSlotOfAnEarlierOne` now changes the publication, and `TestARewriteAfterTheSnapshotDeletesNothing` adds an enum, since a rewrite no longer makes the slot that they are about. They demand the same. The second also had to see a wait of 100 ms, and missed it in one of 24 runs on busy cores, so it now goes on if that wait has ended.
 
 **The cost** is one small query for each batch of the stream, and a backlog from before a comparison is read once more.

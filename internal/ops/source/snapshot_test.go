@@ -66,3 +66,17 @@ func TestACommitIsSentOnlyOnceTheDatabaseShowsIt(t *testing.T) {
 	must.Do(t, <-committed)
 	w.shows("d1:a", "jobs", "j1", fields{"title": "Slow"})
 }
+
+// A connection that has read a table decodes its earlier rows by its present columns. This figure would be the length of a text, and crash the server.
+func TestTheStreamReadsRowsFromBeforeAComparisonByTheirOwnColumns(t *testing.T) {
+	t.Parallel()
+	w := newWorldAt(t, ownServer(t))
+	w.startAndStop()
+	watcher := w.begins("SELECT")
+	w.sql("UPDATE wo SET minutes = 2000000000")
+	w.sql("ALTER TABLE wo ALTER minutes DROP DEFAULT, ALTER minutes TYPE text")
+	w.follow(w.source())
+	w.shows("d1:a", "jobs", "j4", fields{"minutes": 2000000000})
+	w.passes()
+	must.Do(t, watcher.Ping(t.Context()))
+}

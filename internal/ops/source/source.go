@@ -152,7 +152,7 @@ func (s *Source) attempt(ctx context.Context) error {
 	} else if r.stream, err = connectStream(ctx, s, db); err != nil {
 		return err
 	}
-	defer r.stream.close()
+	defer func() { r.stream.close() }()
 	if err := r.start(ctx); err != nil {
 		return r.explain(ctx, err)
 	}
@@ -181,7 +181,21 @@ func (r *session) start(ctx context.Context) error {
 	if err := r.recover(ctx); err != nil || r.state.IsCopied {
 		return err
 	}
-	return r.copyTables(ctx)
+	if err := r.copyTables(ctx); err != nil {
+		return err
+	}
+	return r.renewStream(ctx)
+}
+
+// renewStream replaces a connection that has read the tables. PostgreSQL would decode their earlier rows by the columns that it has
+// cached there, which can crash the server.
+func (r *session) renewStream(ctx context.Context) error {
+	r.stream.close()
+	fresh, err := connectStream(ctx, r.Source, r.store)
+	if err == nil {
+		r.stream = fresh
+	}
+	return err
 }
 
 // explain returns the change to the tables that has made a statement fail, if there is one, and otherwise that failure.
