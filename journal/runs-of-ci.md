@@ -42,3 +42,15 @@ These ran on `9b9281a3`, at load averages from 35 to 567.
 |---|---|---|
 | `TestShortRun` | 30 | 0 |
 | `lab/upgrade/seeds.test.mjs`, of five seeds | 30 | 1, in which [the test was wrong](bugs/upgrade-check-expects-a-conflict-from-after-the-kill.md) |
+
+These ran on `5c6b4dfa`, on three to eight shared cores at load averages from 40 to 90.
+
+| Test | Runs | Failed |
+|---|---|---|
+| `lab/upgrade/seeds.test.mjs`, of five seeds, with [its mended judge](bugs/upgrade-check-expects-the-same-answers-to-new-requests.md) | 6 | 0 |
+| `TestErasingAgainTakesNoChildThatTheListLacks` and `TestADeputyTakesOverWithoutUnpackingAPage` | 30 each | 0 |
+| The console's tests, with that of a refused device | 9 | 0 |
+| `roaming.test.ts` | 8 | 0 |
+
+A review had named three sleeps that set up a state. That of `TestADeviceThatHasLongWaitedIsToldToBeQuiet` could fail on a busy machine, and the test now pings until it is advised.
+That of `TestASubjectsSmallEditsWaitBehindOneThatHasProvedCostly` makes an edit take its time, which is the state. That of `awaitAttempt` in the tests of `cluster abandon` is left: a busy machine makes it test less, but cannot make it fail.
