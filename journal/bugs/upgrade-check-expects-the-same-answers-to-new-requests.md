@@ -17,4 +17,6 @@ With that allowed, 90 more seeds showed two further differences, which CI would 
 **The fix** is to the test, and goes by the verdicts that the two releases gave. The listing of a child is not compared if both rejected its create as `record_erased`. An edit that release 0.1 could not follow, and that the copy applied, is added to the expected sum, which stays exact.
 Any other pair of verdicts is compared as before. Every run now also sends such a create, as it already did the move of a held record.
 
+Of 45 further seeds, one failed the check that a refused move has a held edit. That was made after all the repeats, of which a later one can delete or erase the record; the seed's requests were not kept, so that cause is inferred. The check is now made at the refusal.
+
 **What failed.** The first mend allowed only a listing that release 0.1 lacked. It would have failed again, the other way round.

@@ -317,8 +317,11 @@ async function repeat(w, requests) {
     assert.ok(body.edits ? status === 200 : status < 500, `${route}: ${bytes}`);
     const verdict = body.edits && JSON.parse(bytes).verdicts[0];
     (request.codes ??= []).push(verdict?.code ?? verdict?.status);
-    if (body.to && /cannot move while a rule holds an edit/.test(bytes))
+    if (body.to && /cannot move while a rule holds an edit/.test(bytes)) {
+      // A later request may delete or erase the record, so this cannot wait.
+      assert.ok(isHeld(await snapshot(w), ids[0]), `${ids} has no held edit`);
       held.push(ids[0]);
+    }
   }
   return held;
 }
@@ -488,9 +491,6 @@ for (let seed = FIRST; seed <= LAST; seed++)
         narrow,
       ),
     );
-    const kept = await snapshot(w);
-    for (const id of held)
-      assert.ok(isHeld(kept, id), `${id} has no held edit`);
 
     await start(NEW, "stopped");
     agree("stopped", await settle(w, expected));
