@@ -14,4 +14,4 @@ To ask the other nodes with a call was rejected: the watchdog would have had to 
 
 **Cost.** The heartbeat says the same of a node that is draining, starved or short of disk. So a stalled node also keeps its clients, as in release 0.4, if all the others are in one of those states.
 
-**What remains.** By the code, a node that only reads does not say that it has stalled. So if all disks stall while nobody writes, all the nodes that are read still fail `/readyz`.
+It left [a gap while nobody writes](no-node-is-ready-while-all-disks-stall-and-nobody-writes.md).

@@ -490,3 +490,27 @@ func TestNodesWhoseDisksAllStallKeepTheirClients(t *testing.T) {
 		return nil
 	})
 }
+
+// The core never hears of the sync with which a node that only reads tries its disk.
+func TestNodesWhoseDisksAllStallWhileNobodyWritesKeepTheirClients(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.settle()
+	leader, stalled, third := f.roles(0)
+	stall := func(i int) (resume func()) {
+		f.disks[i].hang.Lock()
+		endRead := f.node(i).BeginRead()
+		return func() { endRead(); f.disks[i].hang.Unlock() }
+	}
+	defer stall(stalled)()
+	f.awaitUnready(stalled, "disk does not answer")
+	defer stall(leader)()
+	defer stall(third)()
+	f.eventually(func() error {
+		for _, i := range f.running() {
+			if node := f.node(i); node.IsCutOff() || node.Ready() != nil {
+				return fmt.Errorf("node %d sends its devices to others that are no better off: %w", i, node.Ready())
+			}
+		}
+		return nil
+	})
+}

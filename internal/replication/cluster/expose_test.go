@@ -51,3 +51,9 @@ func (n *Node) IsOrphaned() bool {
 	_, ok := n.standIn()
 	return ok
 }
+
+// BeginRead has the node count a read of a state as under way, until end is called.
+func (n *Node) BeginRead() (end func()) {
+	n.storage.readers.Add(1)
+	return func() { n.storage.readers.Add(-1) }
+}
