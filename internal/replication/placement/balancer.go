@@ -15,16 +15,20 @@ const BalanceInterval = time.Second
 // journal/one-rule-for-leaders.md has the measurements.
 const (
 	// price is in seconds of waiting, each counted by the share of the node's load that the taker would be without.
-	price = 0.1
+	price = 0.2
 	// Devices count as waiting for at least leastWait times the square of the load, so that a busy node is relieved before a storm fills it.
-	leastWait = 0.1
+	leastWait = 0.18
 	mostWait  = 1 // and as waiting for no more than this
 	// A handover spares nothing unless the taker would have a share of margin less load than the giver has. While none would, the sum fades.
-	margin, fading = 0.08, 0.9
-	// A replica that is not the deputy must first warm up, so its load counts for coldFactor times as much.
-	coldFactor = 1.2
-	// Load beyond fullLoad counts twice, since the handover's own work would then join a queue.
-	fullLoad = 0.9
+	margin, fading = 0.05, 0.9
+	// A replica that is not the deputy must first warm up, so its load counts for coldFactor times as much while devices wait.
+	coldFactor = 1.1
+	// Load beyond fullLoad counts twice, since the handover's own work would then join a queue. Such a taker needs fullMargin,
+	// or it would be the next to give.
+	fullLoad, fullMargin = 0.9, 0.25
+	// While a share of mostNodes are asked for overload of their CPU, handovers would only add work. So it is for as long again, up to
+	// aftermath samples, since a node that has just worked off its queue only seems to have room.
+	mostNodes, overload, aftermath = 0.75, 1.0, 30
 	// A node that uses takerBusy of its CPU has none to spare.
 	takerBusy = 0.85
 	// A shard is not worth moving for under leastRelief of the node's load.
@@ -32,7 +36,10 @@ const (
 
 	// A shard rests for firstRest samples after a handover. If it moves again within relapse of the end of that, the next rest is
 	// restFactor times as long, up to lastRest. So one that is dearer than it seems is not passed around.
-	firstRest, restFactor, lastRest, relapse = 4, 3, 480, 30
+	firstRest, restFactor, lastRest, relapse = 60, 2, 480, 30
+	// It need not rest at a node whose host takes over heavySteal of its time, since the fault is then not the shard's.
+	// From spellSteal, a node gives only if its devices wait. The spell will pass, and the shard might be resting when it has to move.
+	heavySteal, spellSteal = 0.5, 0.2
 
 	// A node that returns spends up to settling samples on catching up, warming and handshakes. That says nothing of what its work costs.
 	settling = 40
@@ -54,6 +61,8 @@ type Balancer struct {
 	rests    []rest // by group
 	deputies *Deputies
 	settled  map[string]int // by when each node that has been away will have
+	// overloaded is for how many more samples nothing is to move.
+	overloaded int
 }
 
 type rest struct{ length, end int }
@@ -82,10 +91,17 @@ func (b *Balancer) Plan(m *Map, usages map[string]Usage, view View) (handovers [
 	}
 	carriers := b.weigh(m, newSample(len(m.Groups), usages), view)
 	slices.SortStableFunc(carriers, func(x, y *carrier) int { return cmp.Compare(y.load(), x.load()) })
+	if len(carriers) > 0 && carriers[int(mostNodes*float64(len(carriers)-1))].load() >= overload {
+		b.overloaded = min(b.overloaded+1, aftermath)
+	} else {
+		b.overloaded = max(b.overloaded-1, 0)
+	}
 	for _, c := range carriers {
 		isBusy = isBusy || c.isBusy()
 		isSettling := b.now < b.settled[c.address]
-		if !isSettling || c.wait >= fullWait {
+		if b.overloaded > 0 {
+			c.regret = 0
+		} else if !isSettling || c.wait >= fullWait {
 			handovers = append(handovers, b.relieve(c)...)
 		}
 		if isSettling {
@@ -112,6 +128,7 @@ func (b *Balancer) relieve(from *carrier) (handovers []Handover) {
 			return handovers
 		}
 		b.shards[h.Group].pass(from, b.nodes[h.To])
+		b.nodes[h.To].keepsUntil = b.now + usualSamples
 		from.regret, b.rests[h.Group], handovers = 0, b.rests[h.Group].next(b.now), append(handovers, h)
 	}
 }
@@ -125,28 +142,31 @@ func (c *carrier) mostFrom(load float64) float64 {
 	case c.busy >= takerBusy:
 		return load / 2
 	}
-	return load * (1 - margin)
+	return max(fullLoad, load*(1-fullMargin))
 }
 
 // bestHandover returns the one that leaves the busier of the two nodes least busy, if any leaves the taker a margin below the giver.
 func (b *Balancer) bestHandover(from *carrier) (best Handover, found bool) {
-	if !from.isBusy() {
+	isPassing := b.now < from.keepsUntil || from.stolen > spellSteal
+	if !from.isBusy() || isPassing && from.meanWait < calmWait {
 		return best, false
 	}
 	load, least := from.load(), math.Inf(1)
 	for _, group := range from.movable {
 		shard := &b.shards[group]
 		eased := load * shard.partOf(from) * (1 - gatewayShare) // its devices stay for a while
-		if b.now < b.rests[group].end || eased < leastRelief*load {
+		isResting := b.now < b.rests[group].end && from.stolen <= heavySteal
+		if isResting || eased < leastRelief*load {
 			continue
 		}
 		for _, to := range shard.heirs {
 			after := to.loadWith(shard, from)
-			after += max(after-fullLoad, 0)
-			if to == from || after > to.mostFrom(load) {
+			if to == from || after > min(load, to.mostFrom(load)) {
 				continue // before the deputy is worked out, which is costly
-			} else if to.address != b.deputies.Of(group) {
-				after *= coldFactor
+			}
+			after += max(after-fullLoad, 0)
+			if to.address != b.deputies.Of(group) {
+				after *= from.blend(1, coldFactor)
 			}
 			worst := max(load-eased, after) + after/10 // of two that leave the giver as busy, the idler is better
 			if after <= load*(1-margin) && worst < least {

@@ -181,6 +181,23 @@ func TestAShardStaysUnlessItsNodeIsBusierAndAnotherIsFit(t *testing.T) {
 	}
 }
 
+// Three nodes have been sent far more than they can do, and two have just worked off their queues.
+func TestNoShardMovesAsAnOverloadEndsButOneDoesIfANodeStaysBehind(t *testing.T) {
+	s := newScene(t)
+	s.setBusy(1, 0, 1, 2)
+	for node := range 3 {
+		s.change(node, func(u *ShardUsage) { u.Queued = 10 * u.Done })
+	}
+	s.play(20)
+	s.setBusy(0.3, 1, 2)
+	for _, node := range []int{1, 2} {
+		s.change(node, func(u *ShardUsage) { u.Queued = 0 })
+	}
+	if handovers, second := s.play(60); handovers == nil || second < 20 {
+		t.Errorf("after %d s the handovers are %+v", second, handovers)
+	}
+}
+
 // playDear plays a shard that fills whichever node leads it, among others that take little. It returns how often that one moves.
 func playDear(t *testing.T, othersWork int, stolen float64, seconds int) (moves int) {
 	const dear = 1

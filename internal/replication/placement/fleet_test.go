@@ -21,12 +21,17 @@ type fleet struct {
 	now      int
 	liveWork float64 // a depot's, each second
 	returns  float64 // a depot's returning devices a second
-	// heard is what the nodes said a second ago, which is all that the planner knows.
-	heard    map[string]Usage
-	reviewed []map[string]Strain
+	// heard is what the nodes said a second ago, which is all that the planner knows. heardBefore is what it has last acted on.
+	heard, heardBefore map[string]Usage
+	reviewed           []map[string]Strain
+
+	// coldness is how much dearer a shard is for a leader that has just taken it, and must read its records afresh.
+	coldness float64
 
 	handovers int
-	waits     []float64 // of each return, in seconds
+	// repeats are the handovers of a shard within a minute of its last, but for those from a host that steals over half.
+	repeats int
+	waits   []float64 // of each return, in seconds
 }
 
 type machine struct {
@@ -43,6 +48,8 @@ type shard struct {
 	depots, dearness float64
 	leader           int
 	warmAt           int             // when its preferred leader can take over
+	movedAt          int             // when it was last given another, or 0
+	cold             float64         // what is left of the fleet's coldness
 	warming          map[int]float64 // the work that each heir has yet to do before it is warm
 	remembered       int             // the node that its returning devices dial
 	connected        map[int]float64 // the share of its other devices that each node has
@@ -87,6 +94,8 @@ const (
 	simDepots, simLiveWork, simReturns, simReturnWork = 2000, 520, 0.83, 900
 	// A host's steal changes every simSpell seconds on average, and is at most simSteal.
 	simSpell, simSteal = 45, 0.7
+	// Each second, a new leader has simCold as much left to read.
+	simCold = 0.98
 	// Nodes report on their last simWindow seconds.
 	simWindow = 3
 )
@@ -169,7 +178,8 @@ func (f *fleet) work() {
 	for group := 1; group < len(f.shards); group++ {
 		s := f.shards[group]
 		f.arrive(group, chores)
-		wanted[s.leader] += s.dearness * (1 - simGateway) * s.queued()
+		s.cold *= simCold
+		wanted[s.leader] += s.dearness * (1 - simGateway + s.cold) * s.queued()
 	}
 	rooms := make([]float64, len(f.machines))
 	for i, m := range f.machines {
@@ -321,7 +331,8 @@ func (f *fleet) plan() {
 		view.Strains = f.strains()
 	}
 	view.Handovers, view.IsBusy = f.balancer.Plan(f.Map, f.heard, view)
-	if f.heard = f.usages(); view.Handovers != nil || view.Strains != nil {
+	f.heardBefore, f.heard = f.heard, f.usages()
+	if view.Handovers != nil || view.Strains != nil {
 		if next := Step(f.Map, view); next != nil {
 			f.adopt(next)
 		}
@@ -329,8 +340,8 @@ func (f *fleet) plan() {
 	for group := 1; group < len(f.shards); group++ {
 		if s, preferred := f.shards[group], index(f.Groups[group].Leader); f.machines[s.leader].isDown {
 			s.leader = index(f.deputies.Of(group))
-		} else if f.now >= s.warmAt && !f.machines[preferred].isDown {
-			s.leader = preferred
+		} else if f.now >= s.warmAt && !f.machines[preferred].isDown && s.leader != preferred {
+			s.leader, s.cold = preferred, f.coldness
 		}
 	}
 }
@@ -342,7 +353,10 @@ func (f *fleet) adopt(next *Map) {
 		if to == from {
 			continue
 		}
-		f.handovers++
+		if s.movedAt > 0 && f.now-s.movedAt < 60 && f.heardBefore[from].Stolen <= 0.5 {
+			f.repeats++
+		}
+		f.handovers, s.movedAt = f.handovers+1, f.now
 		for _, heir := range []string{to, deputies.Of(group)} {
 			if heir != from && heir != f.deputies.Of(group) {
 				s.warming[index(heir)] = simWarming * simLiveWork * s.depots

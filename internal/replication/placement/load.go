@@ -17,8 +17,9 @@ const (
 
 	// A queue is put down to the CPU in a part that rises from none to all between these uses of it, if mostWork of the node's is in one.
 	ampleBusy, shortBusy, mostWork = 0.55, 0.8, 0.75
-	// It then adds to the load as if it had to be worked off in drainSeconds.
-	drainSeconds = 10
+	// It then adds to the load as if it had to be worked off in drainSeconds. In less, a node would shed too much, and its queue would
+	// make each taker look full in turn.
+	drainSeconds = 20
 )
 
 // A Usage is what a node has done in the last few seconds.

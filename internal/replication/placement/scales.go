@@ -48,6 +48,8 @@ type memory struct {
 	recent, usual average
 	// regret is the waiting that a handover would have spared so far.
 	regret float64
+	// Once it has taken a shard, it gives none before keepsUntil unless its devices wait, since its usual load has yet to be seen again.
+	keepsUntil int
 }
 
 // An average is a mean until it has enough samples, and a moving average from then on.

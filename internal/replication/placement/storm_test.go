@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -10,7 +9,7 @@ import (
 func p99(sorted []float64) float64 { return sorted[len(sorted)*99/100] }
 
 func TestAStormOnUnevenMachinesHasNoLongTail(t *testing.T) {
-	for _, c := range []struct{ steal, wait, moves, mostMoves float64 }{{0.08, 2, 80, 80}, {0.18, 4, 240, math.Inf(1)}} {
+	for _, c := range []struct{ steal, wait, moves, mostMoves float64 }{{0.08, 2, 80, 80}, {0.18, 4, 240, 240}} {
 		var moves []float64
 		for seed := range uint64(3) {
 			for _, before := range []int{5, 120} { // seconds for which the planner has seen the day's traffic
@@ -19,6 +18,9 @@ func TestAStormOnUnevenMachinesHasNoLongTail(t *testing.T) {
 				moves = append(moves, float64(f.storm(120, 1)))
 				if wait := p99(f.tail()); wait > c.wait {
 					t.Errorf("with steal of %v, seed %d, after %d s: returns queue for %.1f s at p99", c.steal, seed, before, wait)
+				}
+				if f.repeats > 0 {
+					t.Errorf("with steal of %v, seed %d, after %d s: %d times, a shard moves twice in a minute", c.steal, seed, before, f.repeats)
 				}
 			}
 		}
@@ -39,16 +41,18 @@ func TestASlowMachineShedsWithinSecondsOfAStormsStartAndThenRests(t *testing.T) 
 	}
 	f.storm(26, 1)
 	f.waits = nil
-	if moves := f.storm(90, 1); moves > 2 || slices.Max(f.tail()) > 1 {
+	if moves := f.storm(90, 1); moves > 0 || slices.Max(f.tail()) > 1 {
 		t.Errorf("after the first 30 s, %d leaders move and a return queues for %.1f s", moves, slices.Max(f.tail()))
 	}
 }
 
-func TestNoLeaderMovesWhileAllNodesAreAsFullOrAllHaveRoom(t *testing.T) {
-	overloaded := newFleet(t, 1, 54, 256, 0, 0)
-	overloaded.evenOut()
-	if moves := overloaded.day(5) + overloaded.storm(120, 5); moves > 0 {
-		t.Errorf("%d move in an overload", moves)
+func TestNoLeaderMovesWhileAllNodesAreFullOrAllHaveRoom(t *testing.T) {
+	equal, uneven := newFleet(t, 1, 54, 256, 0, 0), newFleet(t, 1, 54, 256, 0.15, 0.08)
+	equal.evenOut()
+	for _, overloaded := range []*fleet{equal, uneven} {
+		if moves := overloaded.day(5) + overloaded.storm(120, 5); moves > 0 {
+			t.Errorf("%d move in an overload", moves)
+		}
 	}
 	roomy := newFleet(t, 1, 54, 256, 0.15, 0.08)
 	roomy.liveWork /= 5
@@ -57,12 +61,24 @@ func TestNoLeaderMovesWhileAllNodesAreAsFullOrAllHaveRoom(t *testing.T) {
 	}
 }
 
+// A new leader of old records must read them afresh, so each handover makes the cluster fuller.
+func TestNodesThatAreAllNearlyFullDoNotPassShardsAround(t *testing.T) {
+	for seed := range uint64(3) {
+		f := newFleet(t, seed, 54, 256, 0.15, 0.04)
+		f.coldness = 0.5
+		f.day(120)
+		if moves, wait := f.storm(120, 1.5), p99(f.tail()); moves > 150 || f.repeats > 0 || wait > 10 {
+			t.Errorf("seed %d: %d leaders move, %d of them twice in a minute, and returns queue for %.1f s at p99", seed, moves, f.repeats, wait)
+		}
+	}
+}
+
 func TestTheDaysTrafficIsSpreadByWhatNodesCanDoAndThenStays(t *testing.T) {
 	for seed := range uint64(3) {
 		f := newFleet(t, seed, 54, 256, 0.15, 0)
 		before := f.unevenness()
 		f.day(420)
-		if moves := f.day(300); moves > 5 || f.unevenness() > 1.3 {
+		if moves := f.day(300); moves > 5 || f.unevenness() > 1.25 {
 			t.Errorf("seed %d: the busiest node goes from %.2f times the mean to %.2f, and %d leaders still move", seed, before, f.unevenness(), moves)
 		}
 	}
@@ -137,16 +153,19 @@ func BenchmarkStorm(b *testing.B) {
 		steal, rate        float64
 		losesZone          bool
 		hot                int
+		coldness           float64
 	}{
-		{"calm", 54, 256, 300, 0.04, 1.3, false, 0},
-		{"harsh", 54, 256, 120, 0.18, 1, false, 0},
-		{"harsh after 30 s", 54, 256, 30, 0.18, 1, false, 0},
-		{"harsher", 54, 256, 120, 0.3, 0.8, false, 0},
-		{"overloaded", 54, 256, 120, 0.18, 1.8, false, 0},
-		{"zone lost", 54, 256, 120, 0.1, 0.8, true, 0},
-		{"hot crews", 54, 256, 120, 0.1, 1, false, 60},
-		{"30 nodes", 30, 128, 120, 0.18, 1, false, 0},
-		{"3 nodes", 3, 12, 120, 0.18, 1, false, 0},
+		{"calm", 54, 256, 300, 0.04, 1.3, false, 0, 0},
+		{"harsh", 54, 256, 120, 0.18, 1, false, 0, 0},
+		{"harsh after 30 s", 54, 256, 30, 0.18, 1, false, 0, 0},
+		{"harsher", 54, 256, 120, 0.3, 0.8, false, 0, 0},
+		{"overloaded", 54, 256, 120, 0.18, 1.8, false, 0, 0},
+		{"nearly full, on old records", 54, 256, 120, 0.04, 1.5, false, 0, 0.5},
+		{"full, on old records", 54, 256, 120, 0.04, 1.8, false, 0, 0.5},
+		{"zone lost", 54, 256, 120, 0.1, 0.8, true, 0, 0},
+		{"hot crews", 54, 256, 120, 0.1, 1, false, 60, 0},
+		{"30 nodes", 30, 128, 120, 0.18, 1, false, 0, 0},
+		{"3 nodes", 3, 12, 120, 0.18, 1, false, 0, 0},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			figures := map[string][]float64{}
@@ -161,6 +180,7 @@ func BenchmarkStorm(b *testing.B) {
 				runs.Go(func() {
 					f := newFleet(b, 100+seed, c.nodes, c.shards, 0.15, c.steal)
 					f.heat(c.hot)
+					f.coldness = c.coldness
 					note("moves-before", float64(f.day(c.day)))
 					note("busiest/mean", f.unevenness())
 					moves := f.storm(40, c.rate)
@@ -172,6 +192,7 @@ func BenchmarkStorm(b *testing.B) {
 						f.setZone(Live)
 					}
 					note("moves-in-storm", float64(moves+f.storm(60, c.rate)))
+					note("repeats", float64(f.repeats))
 					waits := f.tail()
 					prompt, _ := slices.BinarySearch(waits, 0.5)
 					note("%-over-0.5s", 100-100*float64(prompt)/float64(len(waits)))
