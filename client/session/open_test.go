@@ -160,6 +160,28 @@ func TestADeviceLeavesASilentZoneForTheNodeThatAnswered(t *testing.T) {
 	})
 }
 
+// In an overload, thousands of such handshakes made the nodes later still.
+func TestATestOfTheLinkIsGivenUpAsSoonAsTheNodeIsHeard(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		tests := make(chan context.Context, maxCandidates)
+		network.Dial = func(ctx context.Context, kind, address string) (net.Conn, error) {
+			if address[0] == '0' {
+				return r.dial(ctx, kind, address)
+			}
+			tests <- ctx
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		start(r.t, network)
+		line := r.greeted(ample)
+		test := <-tests
+		line.send(ample)
+		if synctest.Wait(); test.Err() == nil {
+			t.Error("it goes on")
+		}
+	})
+}
+
 func TestAnIdleDeviceInACrowdDoesNotTestItsLink(t *testing.T) {
 	inRow(t, 0, func(r *row, network Network) {
 		_, s := start(r.t, network)

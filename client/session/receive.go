@@ -61,6 +61,9 @@ func (c *connection) read(b []byte, reader io.Reader) ([]byte, error) {
 		n, err := reader.Read(b[len(b):cap(b)])
 		b = b[:len(b)+n]
 		c.heard.Store(int64(time.Since(c.opened)))
+		if end := c.endCheck.Swap(nil); end != nil {
+			(*end)()
+		}
 		if err == io.EOF {
 			return b, nil
 		} else if err != nil {

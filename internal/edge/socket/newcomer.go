@@ -14,6 +14,8 @@ const (
 	maxNewcomerWait = 10 * time.Second
 	// A client whose connection has waited for impatience may have given it up.
 	impatience = 100 * time.Millisecond
+	// tlsHandshakeRecord is the first byte that a client of TLS sends.
+	tlsHandshakeRecord = 22
 )
 
 // newcomers paces the work that new connections begin with, which is a TLS handshake above all. Thousands arrive together when another
@@ -32,7 +34,12 @@ func (t *transport) readFirst(p []byte) (int, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), maxNewcomerWait)
 	defer cancel()
 	began := time.Now()
-	if newcomers.Pass(ctx, -pause.Arrival()) != nil || time.Since(began) > impatience && t.isGivenUp() {
+	if newcomers.Pass(ctx, -pause.Arrival()) != nil {
+		return 0, io.EOF
+	}
+	// A plain client may close its end and still want an answer. One that begins TLS cannot, and may have waited before we saw it.
+	isTLS := n > 0 && p[0] == tlsHandshakeRecord
+	if (isTLS || time.Since(began) > impatience) && t.isGivenUp() {
 		return 0, io.EOF
 	}
 	return n, nil
