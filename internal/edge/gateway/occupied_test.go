@@ -20,8 +20,8 @@ func TestADeviceIsNotMovedWhileAPageIsOnItsWay(t *testing.T) {
 		c.steering = steering{hasHome: true, offered: true}
 		c.follows, c.writing = map[string]*follow{"north:a": {caughtUp: true}}, true
 		elsewhere := func(uint32) string { return "http://leader" }
-		c.steer(time.Now(), elsewhere, new(1))
-		if c.steer(time.Now().Add(steerSpread), elsewhere, new(1)); c.closing {
+		c.steer(time.Now(), elsewhere, &allowance{usual: 1, relieving: 1})
+		if c.steer(time.Now().Add(steerSpread), elsewhere, &allowance{usual: 1, relieving: 1}); c.closing {
 			t.Error("it was sent away, and has only closeTimeout to take the page")
 		}
 	})
@@ -36,8 +36,22 @@ func TestANodeSendsFewDevicesAwayAtATimeAndFewerIfItIsPressed(t *testing.T) {
 		}
 	}
 	c := &conn{steering: steering{hasHome: true, leaveAt: time.Now()}}
-	if c.steer(time.Now(), func(uint32) string { return "http://leader" }, new(0)); c.closing {
+	if c.steer(time.Now(), func(uint32) string { return "http://leader" }, &allowance{}); c.closing {
 		t.Error("a device was sent away when no move was left")
+	}
+}
+
+func TestAPressedNodeDoesNotHoldBackTheDevicesOfAShardThatItHasHadToGiveUp(t *testing.T) {
+	const givenUp, other = 1, 2
+	pressed := upkeep.Load{Pressure: 1, Storm: true}
+	for shard, want := range map[uint32]int{givenUp: movesAfforded(upkeep.Load{}), other: movesAfforded(pressed)} {
+		moves, moved := newAllowance(pressed, func(shard uint32) bool { return shard == givenUp }), 0
+		for moved <= want && moves.take(shard) {
+			moved++
+		}
+		if moved != want {
+			t.Errorf("one sweep moves %d devices of shard %d, and not %d", moved, shard, want)
+		}
 	}
 }
 
