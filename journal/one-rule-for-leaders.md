@@ -1,5 +1,7 @@
 # One rule for moving leaders
 
+> **Partly replaced.** Shards [now rest for a minute, and stay in an overload](handovers-among-full-nodes.md).
+
 ## The problem
 
 On [60 real nodes](where-the-time-goes.md#the-whole-fleet-again-and-with-faults) the storm's p99 was 21 s while over a quarter of the cores idled, and the planner moved 145 to 300 shards a minute.
