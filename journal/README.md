@@ -401,3 +401,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [An independent test of the speed work](independent-test-of-the-speed-work.md)
 - [A second reading of the speed work](second-reading-of-the-speed-work.md)
 - [Seed 7000495 of the law of a record's life](tracing-seed-7000495.md)
+- [Handovers among full nodes](handovers-among-full-nodes.md)

@@ -73,7 +73,20 @@ The earlier simulation's hosts never stole over half, so that exception lets not
 
 ## The sweep
 
-SWEEP
+**It still fails.** These are single runs, three side by side on a machine of 32 cores, against the floor of 6,333 verdicts a second from [an earlier run](overload-and-attacks-again.md#the-sweep) that had a machine to itself. So they are no fair pairs with that.
+
+| Load | A first form of these changes: worst 10 s; handovers for load | With all of them, and [fewer handshakes](bugs/tests-of-the-link-feed-an-overload.md) |
+|---|---|---|
+| 4 times | | **1,909;** 0 |
+| 4 times, with a kill | **4,526;** 3 | |
+| 8 times | **2,434;** 1 | **1,589;** 0 |
+| 8 times, with a kill | **1,532;** 0 | Not ended in 250 s |
+
+The second machine's cores waited five times as long for their host.
+
+**The dip is at the start.** Each of the 6,000 devices sends four pushes of one edit before it has any verdict. Those 24,000 took about 14 s, or 580 µs each, which is what a live edit costs anywhere. Only later pushes have many edits, and the sweep's capacity is measured with those. With a generator that was late, the same nodes decided 20,000 a second from the start.
+
+The first thing to try is for a client to hold its second push until the first is answered, unless it is large. That would cost a round trip on slow links. To join a connection's waiting pushes at the node would save less, since 40% of the time is in deciding.
 
 ## Live edits beside backlogs
 

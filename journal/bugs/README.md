@@ -1888,3 +1888,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [To reassign a job deletes the rows of its visits that a deleted asset hides](source-deletes-the-row-of-a-child-that-a-move-deletes.md)
 - [A visit with a job and no asset never leaves the database](source-knows-only-one-parent-of-a-child.md)
 - [An upsert gives a moved job a file that nobody can fetch](upsert-gives-a-moved-record-a-file-that-stays-behind.md)
+- [Connected devices took up to 50 s to follow a shard](devices-follow-a-shard-slowly.md)
+- [Full nodes passed shards among themselves](full-nodes-pass-shards-among-themselves.md)
+- [No node was ready while all disks stalled and nobody wrote](no-node-is-ready-while-all-disks-stall-and-nobody-writes.md)
+- [Devices' tests of their links fed an overload](tests-of-the-link-feed-an-overload.md)
