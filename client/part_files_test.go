@@ -15,7 +15,7 @@ import (
 
 func TestADeviceWithAPartOpensTheFilesOfItsOwnJobsAlone(t *testing.T) {
 	t.Parallel()
-	d := depotWith(t, "{version: 1, scopes: [{collection: jobs, match: [{record: tech, token: auth.sub}]}]}")
+	d := depotWith(t, "{version: 1, "+byTech+"}")
 	office, all := d.user("office", crewA)
 	refs, contents := map[string]string{}, map[string][]byte{"ana": photo(1, 300_000), "bo": photo(2, 1000)}
 	for tech, content := range contents {
@@ -42,7 +42,7 @@ type yard struct {
 
 func newYard(t *testing.T) *yard {
 	t.Parallel()
-	y := &yard{depot: depotWith(t, "{version: 1, scopes: [{collection: jobs, match: [{record: tech, token: auth.sub}]}]}"), content: photo(1, 5000)}
+	y := &yard{depot: depotWith(t, "{version: 1, "+byTech+"}"), content: photo(1, 5000)}
 	y.office, y.all = y.user("office", crewA)
 	y.drawing = must.Get(y.office.AddFile(bytes.NewReader(y.content), "image/jpeg"))
 	must.Get(y.all.Create(jobs, "first", fields{"tech": "ana", "recall": y.drawing}))

@@ -46,7 +46,8 @@ One commit a day for each subject in each space with scopes, for which the downl
 The edit is then refused and kept, and an admin can apply it.
 
 - The proof was lost in a restore or never made by release 0.4.
-- The scopes have changed more than eight times since, or an amendment has changed what the record's history reads as.
+- The scopes, or the lenses that they read, have changed more than eight times since.
+- The record has moved to another space, and its former parent has not.
 - The record has moved to another space, and her token has changed too. Leases are not carried with a move.
 - The record's history has expired.
 

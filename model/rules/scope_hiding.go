@@ -38,13 +38,35 @@ func (h *hiding) binds(claims map[string]any) bool {
 type rulesFile struct {
 	*schema.Rules
 	first, latest uint32
+	catalogs      catalogs
+}
+
+// catalogs are the present one, and those before each amendment since some rules were published. A formula that no longer reads a hidden
+// field may have stored values that did, so what any of them hides stays hidden.
+type catalogs []*schema.Catalog
+
+// union returns, in order, the slots that a function gives under any of them.
+func (all catalogs) union(of func(*schema.Catalog) []schema.Slot) (slots []schema.Slot) {
+	for _, catalog := range all {
+		slots = append(slots, of(catalog)...)
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
 }
 
 func rulesFiles(catalog *schema.Catalog) (files []rulesFile) {
 	var latest uint32
 	for _, e := range catalog.Entries() {
 		if e.Kind == schema.SetRules {
-			files = append(files, rulesFile{Rules: e.Rules, first: latest})
+			files = append(files, rulesFile{Rules: e.Rules, first: latest, catalogs: catalogs{catalog}})
+			if n := len(files); n > 1 && reflect.DeepEqual(e.Rules, files[n-2].Rules) { // as when a restore confirms them
+				files[n-1].catalogs = slices.Clone(files[n-2].catalogs)
+			}
+		} else if e.Amends() && len(files) > 0 {
+			then := catalog.Unamended(e.Revision)
+			for i := range files {
+				files[i].catalogs = append(files[i].catalogs, then)
+			}
 		}
 		if latest = max(latest, e.Number); len(files) > 0 {
 			files[len(files)-1].latest = latest
@@ -94,16 +116,20 @@ func (s *Scopes) compileHiding(file rulesFile, from *schema.Hiding) (h hiding, e
 	h.Hiding, h.table, h.fields, h.misfit = from, collection.Slot, from.Fields, b.lacks(named)
 
 	fields := slices.DeleteFunc(catalog.Within(file.Rules, from), func(slot schema.Slot) bool { return slot.Version() > file.latest })
-	fields = append(fields, catalog.Exposing(b.version, fields, catalog.HiddenWith(file.Rules, from))...)
+	revealing := func(more []schema.Slot) []schema.Slot {
+		return file.catalogs.union(func(c *schema.Catalog) []schema.Slot {
+			return c.Revealing(slices.Concat(more, fields, c.Exposing(b.version, fields, c.HiddenWith(file.Rules, from)))...)
+		})
+	}
 	var lastLacking uint32
 	for _, v := range catalog.Versions() {
 		if v.Number > file.Version && v.Number <= file.latest && b.lacksIn(v, named) != "" {
 			lastLacking = v.Number
 		}
 	}
-	h.slots = catalog.Revealing(append(s.replacements(collection, file.Version, lastLacking), fields...)...)
+	h.slots = revealing(s.replacements(collection, file.Version, lastLacking))
 	if h.secret = h.slots; h.misfit != "" {
-		h.secret = catalog.Revealing(fields...)
+		h.secret = revealing(nil)
 	}
 	return h, nil
 }
@@ -158,7 +184,8 @@ func (s *Scopes) leftOf(h hiding, next rulesFile, own []hiding) hiding {
 		named = append(named, catalog.Connected(other.fields...)...)
 	}
 	connected := catalog.Connected(left.fields...)
-	left.slots = slices.DeleteFunc(catalog.Revealing(left.fields...), func(slot schema.Slot) bool {
+	revealing := next.catalogs.union(func(c *schema.Catalog) []schema.Slot { return c.Revealing(left.fields...) })
+	left.slots = slices.DeleteFunc(revealing, func(slot schema.Slot) bool {
 		return slices.Contains(named, slot) && !slices.Contains(connected, slot)
 	})
 	left.secret = left.slots

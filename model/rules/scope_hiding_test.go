@@ -31,6 +31,10 @@ func (d *depot) migrate(version, steps string) *depot {
 	return d.apply(migration.Publish(d.Catalog, must.Get(migration.Parse("m.yaml", []byte("{version: "+version+", steps: ["+steps+"]}")))))
 }
 
+func (d *depot) amend(version, steps string) *depot {
+	return d.apply(migration.Amend(d.Catalog, must.Get(migration.Parse("m.yaml", []byte("{version: "+version+", steps: ["+steps+"]}")))))
+}
+
 func (d *depot) publish(version, scopes, hide string) *depot {
 	return d.apply(migration.Rules(d.Catalog, "rules.yaml", []byte("{version: "+version+", scopes: ["+scopes+"], hide: ["+hide+"]}")))
 }
@@ -63,6 +67,7 @@ func (d *depot) hidden() string {
 
 func TestWhatHasBeenHiddenStaysHidden(t *testing.T) {
 	const replace, inCents = "{remove: jobs.price}, {add: jobs.cost, type: int}", "{add: jobs.cents, type: int, from: price * 100}"
+	const unrelated = "{add: jobs.cents, type: int, from: size(status)}"
 	for name, c := range map[string]struct {
 		story func(*depot)
 		want  string
@@ -97,6 +102,14 @@ func TestWhatHasBeenHiddenStaysHidden(t *testing.T) {
 		"a formula's result that is shown to some": {func(d *depot) {
 			d.migrate("2", inCents+", {remove: jobs.price}").publish("2", byAssignee, `{collection: jobs, fields: [cents], unless: auth.sub == "ana"}`)
 		}, "price"},
+		"a formula that is amended, and no longer reads it": {func(d *depot) { d.migrate("2", inCents).amend("2", unrelated) }, "cents price"},
+		"and the same rules are confirmed": {func(d *depot) {
+			d.migrate("2", inCents).amend("2", unrelated).store(func(*schema.Rules) {})
+		}, "cents price"},
+		"and new rules leave it out": {func(d *depot) { d.migrate("2", inCents).amend("2", unrelated).hide("2", "price") }, "price"},
+		"such a formula, if the rules can no longer name its input": {func(d *depot) {
+			d.migrate("2", inCents).migrate("3", "{remove: jobs.price}").publish("3", byAssignee, "").amend("2", unrelated)
+		}, "cents price"},
 		"what is added inside a hidden object": {func(d *depot) {
 			d.hide("1", "billing").migrate("2", "{add: jobs.billing.margin, type: int}, {add: jobs.billing.lines, type: list, of: {sum: int}}")
 		}, "billing.lines.sum billing.margin billing.rate"},

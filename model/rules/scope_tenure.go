@@ -55,29 +55,57 @@ func hashOf(tree *expr.Node) uint64 {
 	return xxh3.Hash(text)
 }
 
-// maxFormerScopes is under how many of the last rules with other scopes a subject's tenures count.
+// maxFormerScopes is under how many of the last changes to the scopes, or to the lenses that they read, a subject's tenures count.
 const maxFormerScopes = 8
 
-// formerScopes are those of earlier rules, with the entry that replaced them.
+// formerScopes are those of earlier rules or lenses, with the entry that replaced them.
 type formerScopes struct {
 	*Scopes
 	next *schema.Entry
 }
 
 func (s *Scopes) compileFormers() (formers []formerScopes) {
-	var next *schema.Entry
-	for _, e := range slices.Backward(s.t.Catalog().Entries()) {
-		if e.Kind != schema.SetRules || len(formers) == maxFormerScopes {
+	catalog := s.t.Catalog()
+	entries := catalog.Entries()
+	for i, e := range slices.Backward(entries) {
+		if e.Kind != schema.SetRules && !e.Amends() || len(formers) == maxFormerScopes {
 			continue
 		}
-		if next != nil && e.Rules.HasScopes() && !reflect.DeepEqual(e.Rules.Scopes, next.Rules.Scopes) {
-			if former, err := labelling(s.t, e.Rules); err == nil { // they have compiled before
-				formers = append(formers, formerScopes{former, next})
-			}
+		before := lastRules(entries[:i])
+		if !before.HasScopes() || e.Kind == schema.SetRules && reflect.DeepEqual(before.Scopes, e.Rules.Scopes) {
+			continue
 		}
-		next = &e
+		t, err := s.t, error(nil)
+		if slices.ContainsFunc(entries[i:], schema.Entry.Amends) {
+			t, err = lens.New(catalog.Unamended(e.Revision))
+		}
+		if err != nil { // they have compiled before, as have the scopes
+			continue
+		} else if former, err := labelling(t, before); err == nil && (!e.Amends() || former.readsThrough(e.Version)) {
+			formers = append(formers, formerScopes{former, &e})
+		}
 	}
 	return formers
+}
+
+func lastRules(entries []schema.Entry) *schema.Rules {
+	for _, e := range slices.Backward(entries) {
+		if e.Kind == schema.SetRules {
+			return e.Rules
+		}
+	}
+	return nil
+}
+
+// readsThrough reports whether a version's lenses or formulas have a say in any record's labels.
+func (s *Scopes) readsThrough(v *schema.Version) bool {
+	for _, tb := range s.tables {
+		hasLens := slices.ContainsFunc(v.Lenses, func(l schema.Lens) bool { return slices.ContainsFunc(l.Introduces, tb.isLabelling) })
+		if hasLens || slices.ContainsFunc(v.Formulas, func(f schema.Formula) bool { return tb.isLabelling(f.Slot) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // Tenures tells a guard what the space knows of its user's past.
@@ -205,7 +233,7 @@ func (g *Guard) hasWorkedOn(p *past, key lens.Key) bool {
 // hasHeldAll reports whether a record is older than the end of a token for the whole space.
 func (g *Guard) hasHeldAll(p *past, key lens.Key) bool {
 	until := g.wholeUntil(p)
-	return until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key))) < until
+	return until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key, g.Record(key)))) < until
 }
 
 // wholeUntil returns that end, or 0. Whoever came before there were scopes had such a token.
@@ -239,14 +267,14 @@ func (g *Guard) hasHeldUnder(p *past, s formerScopes, key lens.Key) bool {
 	return false
 }
 
-func (g *Guard) birthOf(key lens.Key) lens.Stamp {
-	return lens.Stamp{Position: g.Record(key).CreatedAt(), Time: g.History.Past(key).Birth.Time}
+func (g *Guard) birthOf(key lens.Key, record *lens.Record) lens.Stamp {
+	return lens.Stamp{Position: record.CreatedAt(), Time: g.History.Past(key).Birth.Time}
 }
 
 // lastRelabelling returns the last op that had a say in the labels of a lineage, and that op's record.
 func (g *Guard) lastRelabelling(s *Scopes, line lineage) (record lens.Key, op lens.Stamp) {
 	for _, r := range line {
-		if birth := g.birthOf(r.Key); birth.Position > op.Position {
+		if birth := g.birthOf(r.Key, r.Record); birth.Position > op.Position {
 			record, op = r.Key, birth
 		}
 		for _, c := range r.Cells {

@@ -62,13 +62,18 @@ func (g *Guard) ownRelabellings(line lineage) []*PastStep {
 	return own[:min(len(own), maxUndone)]
 }
 
-// before returns a record as it was before a position, or nil if it was missing.
+// before returns a record as it was before a position, or nil if it was missing. It may have moved away since.
 func (g *Guard) before(key lens.Key, position uint64) *lens.Record {
 	now := g.Record(key)
+	if !now.Exists() && g.Departed != nil {
+		if departed, left := g.Departed(key); position <= left {
+			now = departed
+		}
+	}
 	if !now.Exists() || now.CreatedAt() >= position {
 		return nil
 	}
-	then, past := &lens.Record{Born: now.Born}, g.History.Past(key)
+	then, past := &lens.Record{Born: now.Born, FirstBorn: now.FirstBorn}, g.History.Past(key)
 	then.Cells = slices.Clone(past.Start)
 	for _, step := range slices.SortedStableFunc(slices.Values(past.Steps), func(a, b PastStep) int { return cmp.Compare(a.Position, b.Position) }) {
 		then.Cells = append(then.Cells, step.Cells...)

@@ -152,11 +152,27 @@ func (c *Catalog) amend(amendment *Version) error {
 	if amendment.Fingerprint != s.Fingerprint || c.Fingerprint(amendment) != s.Fingerprint || !amendment.StoresLike(s.Version) {
 		return errors.New("an amendment may change neither the shape nor the slots of a lens")
 	}
-	amended := *s.Version
-	amended.Lenses, amended.Formulas, amended.Level = amendment.Lenses, amendment.Formulas, amendment.Level
-	s.Version = &amended
-	c.versions[amended.Number] = s
-	return c.checkFunctions(&amended)
+	s.Version = s.withFunctionsOf(amendment)
+	c.versions[s.Number] = s
+	return c.checkFunctions(s.Version)
+}
+
+// Unamended returns the catalog with the functions that its versions had before a revision. Later versions have their first.
+func (c *Catalog) Unamended(revision uint64) *Catalog {
+	then := c.clone()
+	for _, e := range c.entries {
+		if e.Kind == Publish || e.Amends() && e.Revision < revision {
+			s := then.versions[e.Number]
+			s.Version = s.withFunctionsOf(e.Version)
+			then.versions[e.Number] = s
+		}
+	}
+	return then
+}
+
+func (v Version) withFunctionsOf(other *Version) *Version {
+	v.Lenses, v.Formulas, v.Level = other.Lenses, other.Formulas, other.Level
+	return &v
 }
 
 func (c *Catalog) rollback(n uint32, amendment *Version) error {

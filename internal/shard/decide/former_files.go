@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -81,11 +80,8 @@ func (h *hindsight) mentioning(hash string) (keys []lens.Key) {
 func (h *hindsight) whole(key lens.Key) *resolve.Record {
 	record, isRead := h.records[key]
 	if !isRead {
-		record = h.v.Whole(key)
-		for _, s := range seat.Read(h.v, key) {
-			if !record.Exists() && s.Left != 0 {
-				record, h.left[key] = move.Copy(h.v, lens.Address{Key: key, Home: s.Home}), s.Left
-			}
+		if record = h.v.Whole(key); !record.Exists() {
+			record, h.left[key] = departed(h.v, key)
 		}
 		h.records[key] = record
 	}
@@ -95,7 +91,7 @@ func (h *hindsight) whole(key lens.Key) *resolve.Record {
 // positionsFor returns those at which a device with a cursor may have had a record as the space then had it.
 func (h *hindsight) positionsFor(key lens.Key, cursor lens.Cursor) (positions []uint64) {
 	record := h.whole(key)
-	if !record.Exists() {
+	if record == nil {
 		return nil
 	} else if h.isLost {
 		steps := record.Logged().Steps

@@ -122,7 +122,11 @@ func (w *work) newGuarding() guarding {
 	if g.isBound = auth.IsGuarded(claims, w.sentTo(), w.tx.Name()); g.isBound && w.book.Scopes != nil {
 		m := w.openMarks()
 		g.guard = &rules.Guard{
-			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: w.readToJudge, Children: m.ChildIDs, History: history{w}, Tenures: tenures{w},
+			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: w.readToJudge, Children: m.ChildIDs, History: departures{history{w}}, Tenures: tenures{w},
+			Departed: func(key lens.Key) (*lens.Record, uint64) {
+				record, left := departed(w.tx.View, key)
+				return record.Public(), left
+			},
 			Conflicts: func(key lens.Key) []lens.Conflict { return m.Record(key.Table, key.ID).Public().Clone().Conflicts },
 		}
 	}

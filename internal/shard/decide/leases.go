@@ -137,9 +137,10 @@ func (t tenures) Leases() rules.Leases {
 
 func (t tenures) isFromLostHistory() bool { return len(t.tx.Epochs()) > 1 && t.restsOnLostHistory() }
 
-// Met cannot know of a guest, whose own space has been asked about the record's move, nor in a history that a restore has lost.
+// Met cannot know of a guest, whose own space has been asked about the record's move, also if its edit has been held here since.
+// Nor can it know in a history that a restore has lost.
 func (t tenures) Met() (position, time uint64) {
-	if t.isGuest() || t.isFromLostHistory() {
+	if t.isGuest() || t.sentTo() != t.tx.Name() || t.isFromLostHistory() {
 		return 0, 0
 	}
 	return metAt(t.tx.View, cmp.Or(t.standing.met, t.position()), t.now)

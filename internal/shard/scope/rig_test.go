@@ -89,12 +89,16 @@ func (r *rig) pool() *scope.Pool { return r.Leading().Store.Scopes() }
 func (r *rig) publish(rules string) {
 	entry, changed, err := migration.Rules(r.trans.Catalog(), "rules.yaml", []byte(rules))
 	if must.Get(0, err); changed {
-		r.ahead.Add(int64(time.Second)) // so that no edit has the same time
-		entry.Time = r.now().UnixMilli()
-		r.ahead.Add(int64(time.Second))
-		r.trans = must.Get(lens.New(must.Get(r.trans.Catalog().Apply(entry))))
-		r.Publish(r.trans.Catalog())
+		r.enter(entry)
 	}
+}
+
+func (r *rig) enter(entry schema.Entry) {
+	r.ahead.Add(int64(time.Second)) // so that no edit has the same time
+	entry.Time = r.now().UnixMilli()
+	r.ahead.Add(int64(time.Second))
+	r.trans = must.Get(lens.New(must.Get(r.trans.Catalog().Apply(entry))))
+	r.Publish(r.trans.Catalog())
 }
 
 // migrate publishes a version, or amends it if it is published.
@@ -104,9 +108,7 @@ func (r *rig) migrate(text string) {
 		change = migration.Amend
 	}
 	entry, _, err := change(r.trans.Catalog(), file)
-	must.Get(0, err)
-	r.trans = must.Get(lens.New(must.Get(r.trans.Catalog().Apply(entry))))
-	r.Publish(r.trans.Catalog())
+	r.enter(must.Get(entry, err))
 }
 
 func (r *rig) head() (head uint64) {

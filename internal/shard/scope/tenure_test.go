@@ -77,6 +77,26 @@ func TestLateWorkOnWhatSheHasHeldIsApplied(t *testing.T) {
 	}
 }
 
+func TestWorkOnWhatAWrongLensGaveHerOutlastsItsAmendment(t *testing.T) {
+	r, _, _ := twoJobs(t)
+	teams := func(team string) string {
+		return `{version: 3, steps: [{convert: jobs, from: [crew], to: {team: string}, up: {team: 'crew == "B" ? "` + team + `" : crew'}, down: {crew: team}}]}`
+	}
+	r.migrate(teams("red"))
+	r.publish("{version: 3, scopes: [{collection: jobs, match: [{record: team, token: auth.crews}]}]}")
+	r.dispatch(`create jobs j {"crew": "B"}`)
+	red := map[string]any{"crews": []any{"red"}}
+	cleo, newcomer := r.device("cleo", red), r.device("dee", red)
+	cleo.sync()
+	r.migrate(teams("blue"))
+	r.dispatch(`create jobs later {"crew": "B"}`)
+	newcomer.sync()
+	cleo.sync()
+	expect(t, "the job that she had", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), false)
+	expect(t, "a later one", cleo.isTrespassing(`update jobs later {"notes": "Done"}`), true)
+	expect(t, "a newcomer's", newcomer.isTrespassing(`update jobs j {"notes": "Done"}`), true)
+}
+
 func TestANewcomerHasNotHeldWhatHerCrewOnceHad(t *testing.T) {
 	for _, wasInTheDepot := range []bool{false, true} {
 		r, _, _ := twoJobs(t)

@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+const byTech = "scopes: [{collection: jobs, match: [{record: tech, token: auth.sub}]}]"
+
+// contractor opens a synced device that holds only its user's jobs.
+func (d *depot) contractor(name string) (*client.Client, *client.Space) {
+	c, s := d.open(d.configFor(auth.Grant{Subject: name, WritePart: []string{crewA}}, client.NewMemory(), crewA))
+	d.syncsOnce(c)
+	return c, s
+}
+
+func (d *depot) publish(rules string) {
+	must.Get(d.admin.PublishRules(d.ctx, model.File{Name: "rules.yaml", Source: "{version: 1, " + rules + "}"}))
+}
+
+func TestWorkOnAChildOutlastsTheMoveOfItsFormerParent(t *testing.T) {
+	t.Parallel()
+	d := depotWith(t, "{version: 1, "+byTech+"}")
+	office, all := d.user("office", crewA, crewB)
+	must.Get(all.Create(jobs, "hers", fields{"tech": "ana"}))
+	must.Get(all.Create(jobs, "his", fields{"tech": "bo"}))
+	must.Get(all.Create("notes", "n", fields{"job": "hers"}))
+	d.syncsOnce(office)
+	ana, hers := d.contractor("ana")
+	edit := must.Get(hers.Update("notes", "n", fields{"text": "Done"}))
+	must.Get(all.Update("notes", "n", fields{"job": "his"}))
+	must.Get(all.QueueMove(jobs, "hers", crewB, nil))
+	d.syncsOnce(office)
+	d.gets(ana, edit, "")
+}
+
+func TestAFormerHoldersEditThatIsHeldInAnotherSpaceIsReleased(t *testing.T) {
+	t.Parallel()
+	d := depotWith(t, "{version: 1, "+byTech+", rules: [{name: broken, collection: jobs, on: update, fields: [status], allow: 100 / after.price > 0}]}")
+	office, all := d.user("office", crewA, crewB)
+	must.Get(all.Create(jobs, "j", fields{"tech": "ana", "price": 0}))
+	d.syncsOnce(office)
+	ana, hers := d.contractor("ana")
+	edit := must.Get(hers.Update(jobs, "j", fields{"status": "Done"}))
+	must.Get(all.Update(jobs, "j", fields{"tech": "bo"}))
+	must.Get(all.QueueMove(jobs, "j", crewB, nil))
+	d.syncsOnce(office)
+	d.gets(ana, edit, lens.RuleUndecided)
+	d.publish(byTech)
+	d.awaitRelease(ana)
+	d.finds(office, "j", crewB, fields{"status": "Done"})
+}
+
+// awaitRelease waits until a device lists no edit as held.
+func (d *depot) awaitRelease(c *client.Client) {
+	d.Helper()
+	isHeld := func(e *client.Edit) bool { return lens.IsHold(e.Rejection().Code, e.Rejection().Reason) }
+	for d.sync(c); slices.ContainsFunc(c.Rejected(), isHeld); d.sync(c) {
+		c.Disconnect() // each connection asks
+		pause.For(d.ctx, 20*time.Millisecond)
+	}
+}
