@@ -184,7 +184,9 @@ func advancing(change *wire.Change) func(*Client, *Space) error {
 		if hasForgotten := c.recognise(s, news.Applied); hasForgotten || change.Author == "" {
 			c.findReapplied(s)
 		}
-		if wire.IsMark(change.Time) {
+		if news.HasRelease {
+			c.askAboutHeldNow()
+		} else if wire.IsMark(change.Time) {
 			c.askAboutReleasedIn(s)
 		}
 		if s.showsReplica() {
@@ -272,7 +274,9 @@ func taking(step *wire.Snapshot) func(*Client, *Space) error {
 		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
 		c.findReapplied(s)
-		c.askAboutHeldIn(s)
+		if c.askAboutHeldIn(s); news.HasRelease {
+			c.askAboutHeldNow()
+		}
 		s.showCopy()
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()

@@ -24,6 +24,23 @@ func TestAChangeOfTheCatalogHasHeldEditsAskedAbout(t *testing.T) {
 	}
 }
 
+func TestAReleaseHasHeldEditsAskedAbout(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 1), here)
+	e := create(t, c.Space(here), fields{"title": "Valve"})
+	must.Do(t, answer(c, e, wire.Verdict{Code: lens.RuleUndecided}))
+	release := wire.AppendEffect(&lens.Effect{Kind: lens.Release, Record: e.edit.Ops[0].Address}, nil)
+	results := string(wire.AppendOnlyResult(nil, 1, release))
+	change := wire.Change{
+		Space: here, Position: 3, Skipped: 2, Epoch: firstEpoch, Time: wire.MakeMark(0, 0, false),
+		Edits: wire.MakeEdits(""), Results: wire.Packed{Size: len(results), Data: results},
+	}
+	must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: here, First: true, Resume: "more", Log: string(wire.AppendFrame(nil, &change))}))
+	must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: here, Cursor: 3, Time: change.Time}))
+	if len(locked(c, &c.held)) == 0 {
+		t.Fatal("the held edit is not due to be sent again")
+	}
+}
+
 func TestADownloadHasHeldEditsAskedAbout(t *testing.T) {
 	c := offline(t, NewMemory(), bundle(t, 1), here)
 	e := create(t, c.Space(here), fields{"title": "Valve"})

@@ -56,6 +56,11 @@ func (c *Client) takeNotices(space string, news *replica.News) {
 	for _, n := range news.Ended {
 		c.endNotice(conflictName(n.Record.Key, n.ID()), n.Digest)
 	}
+	for _, closed := range news.Closed {
+		if name := conflictName(closed.Record, closed.ID); c.notices[name] != nil && !c.notices[name].Settled {
+			c.setNotice(name, nil)
+		}
+	}
 }
 
 func (c *Client) endNotice(name string, digest uint32) {

@@ -146,7 +146,7 @@ func (r *Replica) Install(last *wire.Snapshot) (news News, err error) {
 		}
 	}
 	r.Store, r.Cursor, r.Time = fresh.Store, last.Cursor, last.Time
-	return News{Applied: news.Applied, Erased: news.Erased, Notices: news.Notices, Ended: news.Ended}, nil
+	return News{Applied: news.Applied, Erased: news.Erased, Notices: news.Notices, Ended: news.Ended, Closed: news.Closed, HasRelease: news.HasRelease}, nil
 }
 
 func (s span) has(key lens.Key) bool { return s.after.Compare(key) < 0 && key.Compare(s.through) <= 0 }

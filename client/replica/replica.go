@@ -33,6 +33,10 @@ type News struct {
 	Conflicts []ConflictNews
 	// Notices are the device's own. Ended are its conflicts that have closed, and of which it needs none from any space.
 	Notices, Ended []Notice
+	// Closed are conflicts that have closed, of which a part can only have had notices.
+	Closed []ConflictNews
+	// HasRelease says that a part has been told that a held edit may have been applied.
+	HasRelease bool
 	// Applied are the device's own edits.
 	Applied []Applied
 	// Erased are records, fields and files, as an effect of kind [lens.Erase] names them.
@@ -102,6 +106,8 @@ func (r *Replica) read(change *wire.Change, news *News, isWanted func(*lens.Step
 			}
 			if step.Effect != nil && step.Effect.Kind == lens.Erase {
 				r.erase(step.Effect.Record, news)
+			} else if step.Effect != nil && step.Effect.Kind == lens.Release {
+				news.HasRelease = true
 			} else if isWanted(step) {
 				r.install(step, news)
 			}
@@ -126,6 +132,9 @@ func (r *Replica) takeNotices(step *lens.Step, news *News) {
 			notice.Lost, notice.Won = record.Conflicts[i].Lost, record.Conflicts[i].Won
 		}
 		news.Notices = append(news.Notices, Notice{address, notice})
+	}
+	for i := 0; step.Stamp.Author == "" && len(e.Notices) == 0 && i < len(e.Closed); i++ {
+		news.Closed = append(news.Closed, ConflictNews{Record: step.Key, ID: e.Closed[i]})
 	}
 	for i := 0; record.Arrived != 0 && len(e.Notices) == 0 && i < len(record.Conflicts); i++ {
 		if c := &record.Conflicts[i]; c.Concerns(r.Author) && slices.Contains(e.Closed, c.ID()) {

@@ -27,6 +27,8 @@ const (
 	// Erase drops the record, and tells devices to forget its values wherever else they hold them.
 	// With no id it names a field by its slot, in Table. With no table it names a file by its hash, in ID.
 	Erase
+	// Release tells a device with a part that an edit of its own to the record has been applied at a later try. It changes nothing.
+	Release
 )
 
 // An Effect is a part of the leader's decision that differs from "each write becomes a cell as it was written".

@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"cmp"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -24,6 +26,26 @@ func (w *work) noteLosers(effects []lens.Effect) {
 			w.conflicted = map[lens.Key]uint64{}
 		}
 		w.conflicted[record.Key] = w.stamp.Position
+	}
+}
+
+// noteEndings comes just before an edit is applied. It keeps an ending of each conflict that the edit closes with no notice.
+func (w *work) noteEndings(effects []lens.Effect) {
+	for i := 0; w.book.Scopes != nil && i < len(effects); i++ {
+		effect := &effects[i]
+		if len(effect.Closed) == 0 {
+			continue
+		}
+		key, isClosed := cmp.Or(effect.Record.Key, w.edit.Ops[effect.Op].Key), lens.SetOf(effect.Closed)
+		for _, c := range effect.Notices {
+			delete(isClosed, c.ID())
+		}
+		record := w.marks.Record(key.Table, key.ID)
+		for j := 0; record != nil && j < len(record.Conflicts); j++ {
+			if c := &record.Conflicts[j]; isClosed[c.ID()] {
+				notice.KeepEnding(w.tx, w.stamp.Position, lens.Address{Key: key, Home: record.Home}, c)
+			}
+		}
 	}
 }
 

@@ -27,13 +27,18 @@ func positionOf(row string) uint64 {
 
 // Keep stores the notices about a record that the log has at a position.
 func Keep(tx *lead.Tx, position uint64, record lens.Address, notices []lens.Conflict) {
-	for i, c := range notices {
-		about := wire.AppendConflictID(new(c.ID()), wire.AppendAddress(&record, nil))
-		effect := wire.AppendEffect(&lens.Effect{Record: record, Notices: notices[i : i+1]}, nil)
-		for _, author := range []string{c.Lost.Author, c.Won.Author} {
-			if author != "" {
-				tx.Put(rows, rowsOf(author)+space.Number(position)+string(about), wire.Freeze(effect))
-			}
+	for _, c := range notices {
+		keep(tx, "", position, record, c)
+	}
+}
+
+// keep stores a notice under each of its authors, with a prefix.
+func keep(tx *lead.Tx, prefix string, position uint64, record lens.Address, c lens.Conflict) {
+	about := wire.AppendConflictID(new(c.ID()), wire.AppendAddress(&record, nil))
+	effect := wire.AppendEffect(&lens.Effect{Record: record, Notices: []lens.Conflict{c}}, nil)
+	for _, author := range []string{c.Lost.Author, c.Won.Author} {
+		if author != "" {
+			tx.Put(rows, rowsOf(prefix+author)+space.Number(position)+string(about), wire.Freeze(effect))
 		}
 	}
 }

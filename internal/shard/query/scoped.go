@@ -47,7 +47,7 @@ func (s *Server) pullPart(replica *space.Replica, p *Pull) (encoded []byte, _ er
 			IsTimed: p.Lone || p.TimedSince != 0,
 		}
 		forked, unsure := checkCursor(v, p)
-		if p.Snapshot || unsure {
+		if q.IsUnchecked = unsure; p.Snapshot {
 			q.Mark = 0
 		}
 		if p.Lone {

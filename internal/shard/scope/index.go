@@ -14,7 +14,7 @@
 //   - A record's values leave the package only through [rules.Audience.Show], or as a body which that would not change.
 //
 // A guide to the files: index.go and label.go hold the index, build.go fills it from pages, and replay.go from the log. plan.go chooses
-// what a device is sent, and send.go encodes that. recall.go lets a download outlast an index. news.go tells gateways whom to wake, and files.go who may fetch a file. pool.go holds a node's indexes within its bound,
+// what a device is sent, and send.go and notices.go encode that. recall.go lets a download outlast an index. news.go tells gateways whom to wake, and files.go who may fetch a file. pool.go holds a node's indexes within its bound,
 // and keep.go keeps them level between reads.
 package scope
 
@@ -112,7 +112,23 @@ type author struct {
 	// conflicts has the records on which it has had any, each with the position of its last. latest is the last of all.
 	conflicts map[lens.Key]uint64
 	latest    uint64
+	released  release
+	// stands are the last few that it has been given, if the shard has one replica.
+	stands []stand
 }
+
+// A release is the last edit of an author that was applied at a later try, as a held one is.
+type release struct {
+	position uint64
+	subject  string
+	record   lens.Key
+}
+
+// A stand is a cursor with its mark.
+type stand struct{ cursor, mark uint64 }
+
+// maxStands allows for the answers that a device has not had when its connection ends.
+const maxStands, standBytes = 16, 16
 
 func hashOf(k lens.Key) uint64 { return xxh3.HashStringSeed(k.ID, uint64(k.Table)) }
 

@@ -22,6 +22,8 @@ type Request struct {
 	Resume       string
 	// Opening is 0 unless the shard has one replica. Tokens then hold only for this opening of its store.
 	Opening uint64
+	// IsUnchecked says that the log no longer shows whether such a shard has lost the history in which the device got its Mark.
+	IsUnchecked bool
 	// IsTimed asks for marks that carry some of the log's time.
 	IsTimed bool
 	// Sliced asks for a download in small steps.
@@ -99,6 +101,7 @@ type Plan struct {
 	// position and markThere are where the device will stand once it has all. Nothing later than erased or noticed need be looked for.
 	position, markThere uint64
 	erased, noticed     uint64
+	released            release
 	// pages and changes are the next items of a download's steps 1 and 3, in order. Either may be cut short.
 	pages, changes         []item
 	isPagesCut, isRoundCut bool
@@ -150,6 +153,10 @@ func (x *Index) Plan(v *space.View, q *Request) *Plan {
 		}
 	}
 	p.markThere = wire.MakeMark(p.digestAt(x.through), x.written, q.IsTimed)
+	if a := x.authors[q.Author]; a != nil && a.released.subject == q.Subject {
+		p.released = a.released
+	}
+	p.checkStand()
 	p.begin(v)
 	touched := p.touchedAfter(max(p.from, x.floor))
 	if p.from < x.floor {
@@ -163,6 +170,23 @@ func (x *Index) Plan(v *space.View, q *Request) *Plan {
 		p.chooseConflicted(touched)
 	}
 	return p.Plan
+}
+
+// checkStand drops a mark that cannot be checked, unless this very index has given it, and notes the one that it gives now.
+func (p *planner) checkStand() {
+	if p.Opening == 0 && !p.IsUnchecked {
+		return
+	}
+	a, now := p.x.authorNamed(p.Author), stand{p.position, p.markThere}
+	if p.IsUnchecked && !slices.Contains(a.stands, stand{p.Cursor, p.Mark}) {
+		p.Mark = 0
+	}
+	if a.stands == nil {
+		a.stands, p.x.otherBytes = make([]stand, 0, maxStands), p.x.otherBytes+maxStands*standBytes
+	}
+	if !slices.Contains(a.stands, now) {
+		a.stands = append(slices.Delete(a.stands, 0, max(len(a.stands)+1-maxStands, 0)), now)
+	}
 }
 
 func (p *planner) begin(v *space.View) {

@@ -3,6 +3,7 @@ package scope
 import (
 	"container/heap"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -71,6 +72,9 @@ func (p *replayer) entry(e *wire.Entry) error {
 			p.place(due.root.key, p.load(due.root.key)) // another of its scopes may keep it
 		}
 	}
+	if len(e.Ops) > 0 && e.Ops[0].Again != nil {
+		p.authorNamed(e.Stamp.Author).released = release{p.position, strings.Clone(e.Stamp.Subject), cloneKey(e.Ops[0].Key)}
+	}
 	for step := range e.Steps() {
 		if step.Effect != nil {
 			p.noteEffect(step.Effect)
@@ -89,11 +93,18 @@ func (p *replayer) noteEffect(e *lens.Effect) {
 	if e.Kind == lens.Erase {
 		p.erased = max(p.erased, p.position)
 	}
+	if len(e.Closed) > 0 { // it may have left endings
+		p.noticed = p.position
+	}
 	for i := range e.Notices {
 		p.noticed = p.position
-		p.news.stir(&p.authorNamed(e.Notices[i].Lost.Author).interest)
-		p.news.stir(&p.authorNamed(e.Notices[i].Won.Author).interest)
+		p.stirSides(&e.Notices[i])
 	}
+}
+
+func (p *replayer) stirSides(c *lens.Conflict) {
+	p.news.stir(&p.authorNamed(c.Lost.Author).interest)
+	p.news.stir(&p.authorNamed(c.Won.Author).interest)
 }
 
 // step reads a record only if the index has it at hand, or the step may change who holds it or may open a conflict.
@@ -103,8 +114,14 @@ func (p *replayer) step(step *lens.Step) {
 	isCovered := r != nil || p.scopes.Covers(key.Table)
 	mayPlace := isCovered && p.mayPlace(step)
 	mayConflict := e != nil && (len(e.Opened)+len(e.Overwrote) > 0 || e.Whole != nil && len(e.Whole.Conflicts) > 0)
-	if mayPlace || mayConflict || r != nil && r.body != "" || p.open[key] != nil {
+	mayClose := e != nil && len(e.Closed) > 0
+	if mayPlace || mayConflict || mayClose || r != nil && r.body != "" || p.open[key] != nil {
 		record := p.load(key)
+		for i := 0; mayClose && i < len(record.Conflicts); i++ {
+			if c := &record.Conflicts[i]; slices.Contains(e.Closed, c.ID()) {
+				p.stirSides(c)
+			}
+		}
 		if p.position > record.asOf {
 			lens.Install(&record.Record, step)
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -308,53 +307,4 @@ func (s *sender) read(it *item) *lens.Record {
 		s.record = *cmp.Or(s.view.WithConflicts(it.Key), new(lens.Record))
 	}
 	return &s.record
-}
-
-// notices tells the device of its conflicts that do not come with their records: those that have a hidden value, those of records that
-// it is not to hold, and those of which the space has logged notices. They have no value, and do not name the other side.
-func (s *sender) notices() (all []lens.Effect) {
-	tell := func(record lens.Address, c lens.Conflict) {
-		if s.anonymize(&c) {
-			all = append(all, lens.Effect{Record: record, Notices: []lens.Conflict{c}})
-		}
-	}
-	for after := s.notified; after < s.noticed; {
-		logged, last := notice.Between(s.view, s.Author, after, s.position)
-		for _, e := range logged {
-			tell(e.Record, e.Notices[0])
-		}
-		after = cmp.Or(last, s.noticed)
-	}
-	for i := range s.conflicted {
-		it := &s.conflicted[i]
-		record := s.read(it)
-		for _, c := range record.Conflicts {
-			if isNew := c.Since() > s.notified; it.hasLeft || isNew && (!it.isHeld || s.HidesConflict(&c)) {
-				tell(lens.Address{Key: it.Key, Home: record.Home}, c.Notice(false))
-			}
-		}
-	}
-	return all
-}
-
-// unnamedItem stands in a notice for the id of an item that the device has not named. An id may be a hash of the item's values.
-const unnamedItem = "?"
-
-// anonymize takes out of a notice the other's names, and the ids of what only the other has worked on. It reports whether the notice
-// has a side of the device's. The subject must agree too, since a device can call itself by any name.
-func (s *sender) anonymize(c *lens.Conflict) (isOwn bool) {
-	for _, side := range [...]*lens.Side{&c.Lost, &c.Won} {
-		if side.Author == s.Author && side.Subject == s.Subject {
-			isOwn = true
-		} else {
-			side.Subject, side.Author = "", ""
-		}
-	}
-	if c.Lost.Author == "" {
-		c.Below = lens.Key{}
-	}
-	if namesItem := c.Lost.Author != "" && c.Kind != lens.Guess; c.Item != "" && !namesItem {
-		c.Item = unnamedItem
-	}
-	return isOwn
 }

@@ -1,38 +1,13 @@
 // The files of a token with a part, against a real node.
 
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { expect, onTestFinished, test } from "vitest";
-import { shapeshift, startCluster } from "./support/cluster.js";
-import { launch, scratchDir } from "./support/device.js";
-import { generate } from "./support/schemas.js";
+import { expect, test } from "vitest";
+import { REPORTS, startDepot } from "./support/parts.js";
 
-const MEDIA = join(import.meta.dirname, "media");
-const [DEPOT, REPORTS] = ["north:depot", "north:reports"];
 const refusal = { cause: { code: "not_arrived" } };
-/** A job's title names its holder. */
-const RULES = `version: 1
-scopes:
-  - { collection: jobs, match: [{ record: title, token: auth.sub }] }
-`;
 
 /** Ana is offline, and has a job with a drawing that she has never opened. */
 async function start() {
-  const [key, rules] = ["key", "rules.yaml"].map((name) => join(scratchDir(), name));
-  await shapeshift("token", "keygen", key);
-  const cluster = await startCluster("--migrations", MEDIA, "--auth-key", key);
-  onTestFinished(() => cluster.stop());
-  const tokenOf = (user: string, ...grant: string[]) =>
-    shapeshift("token", "--key", key, "--subject", user, ...grant);
-  writeFileSync(rules, RULES);
-  const admin = await tokenOf("root", "--admin");
-  await shapeshift("rules", "publish", rules, "--url", cluster.url, "--token", admin);
-  const device = async (user: string, grant: string) => {
-    const token = await tokenOf(user, grant, DEPOT, "--write", REPORTS);
-    const spaces = [DEPOT, REPORTS];
-    return launch(1, { schema: generate(1, MEDIA), url: cluster.url, spaces, token });
-  };
-
+  const { device } = await startDepot();
   const office = await device("office", "--write");
   const drawing = await office.db.files.add(new Blob(["The drawing"], { type: "text/plain" }));
   await office.jobs.create({ id: "first", title: "ana", photo: drawing });

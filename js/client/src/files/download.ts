@@ -47,11 +47,11 @@ export class Downloads {
   /** If the user has copied a file's reference, a request for it says what she had then, since its record may have left her part. */
   private requestFor(hash: string, space: string): object {
     const { store, credentials } = this.host;
-    const [upload] = [...store.rows.all(UPLOADS).values()].filter(
-      (upload) =>
-        upload.seen?.[space] && upload.ref.includes(hash) && isOwn(upload, credentials.user),
-    );
-    return { get: hash, space, seen: upload?.seen![space] };
+    const had = [...store.rows.all(UPLOADS).values()]
+      .filter((upload) => upload.ref.includes(hash) && isOwn(upload, credentials.user))
+      .flatMap(({ seen = [] }) => seen)
+      .find((each) => each.space === space && each.cursor > 0);
+    return { get: hash, space, seen: had && { epoch: had.epoch, position: had.cursor } };
   }
 
   /** Returns the id of the copy to download into, which may have been begun before. */

@@ -25,6 +25,8 @@ export const DROP = 3;
 export const [FREEZE, THAW] = [4, 5];
 /** Drops the record, whose values are to be forgotten everywhere. With no id it names a field, and with no table a file. */
 export const ERASE = 6;
+/** Tells a device with a part that a held edit of its own may have been applied. */
+export const RELEASE = 7;
 
 /** A part of the leader's decision that differs from "each write becomes a cell as it was written". */
 export interface Effect {

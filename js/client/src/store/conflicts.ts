@@ -46,8 +46,10 @@ export function endStagedConflicts(tx: Transaction, space: string, installs: boo
 }
 
 /** Names a conflict in the same way wherever its record goes. */
-export const lastingName = (conflict: StoredConflict) =>
-  JSON.stringify([nameOfAddress(conflict), nameOfConflict(idOfConflict(conflict))]);
+export const lastingName = (conflict: StoredConflict) => nameOf(conflict, idOfConflict(conflict));
+
+const nameOf = (record: Key & { home: string }, id: ConflictId) =>
+  JSON.stringify([nameOfAddress(record), nameOfConflict(id)]);
 
 type Made = { op: Numbered; time: number };
 
@@ -121,6 +123,12 @@ export function takeNotice(
   if (notice.settled && !hasLost) return known && endNotice(tx, bare);
   const settled = !!(notice.settled || known?.settled);
   tx.put(CONFLICTS, noticeKey(bare), { ...(open ?? known ?? bare), space, notice: true, settled });
+}
+
+/** A part is told when a conflict closes of which it can only have had a notice. */
+export function closeNotice(tx: Transaction, space: string, record: Address, id: ConflictId): void {
+  const key = `notice ${nameOf({ ...record, home: record.home || space }, id)}`;
+  if (tx.get(CONFLICTS, key)?.settled === false) tx.delete(CONFLICTS, key);
 }
 
 /** Drops any notice of a conflict, even one that is still on its way. */

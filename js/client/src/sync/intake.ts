@@ -1,9 +1,11 @@
 // What a space's feed does to the store: the leader's decisions are installed, and downloads replace what was there.
 
 import { entry } from "../base/data.js";
-import { DROP, ERASE, install, nameOfKey, prune, PUT, stepsOf, STRAY } from "../lens/index.js";
+import { DROP, ERASE, install, nameOfKey, prune, PUT, RELEASE } from "../lens/index.js";
+import { stepsOf, STRAY } from "../lens/index.js";
 import type { Key, Slot, StoredRecord, Translator } from "../lens/index.js";
-import { closeConflict, dropConflicts, openConflicts, takeNotice } from "../store/conflicts.js";
+import { closeConflict, closeNotice, dropConflicts } from "../store/conflicts.js";
+import { openConflicts, takeNotice } from "../store/conflicts.js";
 import { discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install as installDownload } from "../store/download.js";
 import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
@@ -220,6 +222,8 @@ export class Intake {
       const { table, id } = step.record;
       const { kind, closed = [] } = step.effect;
       for (const notice of step.effect.notices ?? []) takeNotice(tx, space, step.record, notice);
+      if (!step.stamp.author) for (const each of closed) closeNotice(tx, space, step.record, each);
+      if (kind === RELEASE) askAboutHeld(tx, this.by.user);
       if (kind === ERASE)
         this.erasures.push({ table, id, home: step.record.home || undefined, space });
       if (!table || !id || step.stamp.position <= target.asOf(table, id)) continue;
