@@ -8,10 +8,11 @@
 
 **Fix.** That change is undone. Two lost disks are beyond the fault model, while an erased value that stays on a full node breaks P18, so the choice was not plain. But the value goes once somebody frees space, which `cluster status` already asks for, and a deleted shard never comes back.
 
-Two other designs were considered, and not built:
+Three other designs were considered, and not built:
 
 - The node could ask the shard whether it has missed an erasure, and delete its state only then. It would also have to ask the shards that have been split off since. Where something is erased every day, that deletes as much as before.
 - The node could delete only the spaces that have had an erasure. Its state would then no longer be the result of its log, so it would need a stored mark that keeps it from serving, applying or being copied, except in an unsafe recovery. This is the design to try next, since such a recovery repeats the erasures anyway.
+- A full disk still has up to 512 MiB free, so the node could replace such a state with a fresh copy whenever that fits. It would never be without a copy. But it would spend the room that its votes and its directory need, would copy every shard again after each erasure, and does not know a copy's size in advance. A large shard would not fit in any case.
 
 **Test.** `TestAFullNodeThatCanNoLongerFollowKeepsItsCopy` in `internal/replication/cluster`. It replaces the test of the fix that is undone.
 

@@ -18,6 +18,10 @@ export const isOfPieces = (bucket: string) => `${bucket}`.startsWith(`${PIECES}b
 /** The condition for the pieces that `piecesIn` names. */
 export const SOME_PIECES = "bucket=? AND key BETWEEN ? AND ?";
 
+/** The condition for all the pieces of a row, whose bucket and key are given as SQL. */
+export const piecesWhere = (bucket: string, key: string) =>
+  `bucket = '${PIECES}' || ${bucket} AND key BETWEEN ${key} || ' 0' AND ${key} || ' ~'`;
+
 /** A row that is encrypted as a whole has no colon in the name of its bucket. */
 export const isInPieces = (bucket: string) => /^bodies .*:/.test(bucket);
 

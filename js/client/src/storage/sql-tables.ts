@@ -8,6 +8,7 @@
 import { entry } from "../base/data.js";
 import { encodeUtf8 } from "../base/platform.js";
 import { PAGE_BYTES, type SqlRow } from "./pages.js";
+import { piecesWhere } from "./sql-pieces.js";
 import { CREATE_ROWS, type Query, type SqlDriver, type SqlValue } from "./sql-setup.js";
 
 export type StoredRow = [bucket: string, key: string, value: SqlValue];
@@ -105,6 +106,20 @@ export class Tables {
     const rows = await this.query<SqlRow & { at: number }>(UNPADDED, [rowid]);
     await this.put(rows.map(({ bucket, key, value }) => [bucket, key, value]));
     return rows.at(-1)?.at;
+  }
+
+  /**
+   * Has the deletion of a mark, whose bucket is a row's with a prefix, delete that row and its pieces too, until the next rewrite.
+   * Release 0.3 makes any sweep that is owed before it refuses the store, and knows of neither the pieces nor the padded table.
+   */
+  async tieToMarks(prefix: string): Promise<void> {
+    const bucket = `substr(old.bucket, ${prefix.length + 1})`;
+    const conditions = [`bucket = ${bucket} AND key = old.key`, piecesWhere(bucket, "old.key")];
+    const deletes = this.names.flatMap((table) =>
+      conditions.map((condition) => `DELETE FROM ${table} WHERE ${condition};`),
+    );
+    await this.query(`CREATE TRIGGER IF NOT EXISTS shapeshift_marks AFTER DELETE ON shapeshift_rows
+      WHEN old.bucket GLOB '${prefix}*' BEGIN ${deletes.join(" ")} END`);
   }
 
   /** Writes the table of small rows anew. The pages that it had are zeroed. `amend` may change the rows on their way, in shapeshift_spare. */

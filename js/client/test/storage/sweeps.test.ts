@@ -143,6 +143,31 @@ test("a file that has no room for the padded table does without, until another p
   await Promise.all([cramped.storage.close(), roomy.storage.close()]);
 });
 
+test("a sweep that release 0.3 makes of a later store leaves nothing behind", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  const storage = await sqlite(file).open();
+  const { revision } = await storage.load(true);
+  const buckets = ["bodies north:crew", "indexes north:crew"];
+  const filled = (mark: string) => new TextEncoder().encode(mark.repeat(2000));
+  const rows = (key: string, value?: Uint8Array) =>
+    buckets.map((bucket): RowWrite => [bucket, key, value]);
+  await storage.commit(revision, [
+    ...rows("a", filled("mk00001;")),
+    ...rows("b", filled("mk00002;")),
+  ]);
+  await storage.commit(revision + 1, rows("a"), true); // the app is killed before its sweep
+
+  const raw = new Database(file);
+  raw.exec(`PRAGMA secure_delete = ON;
+    DELETE FROM shapeshift_rows WHERE bucket IN ('${buckets.join("', '")}') AND key = 'a';
+    DELETE FROM shapeshift_rows WHERE bucket GLOB 'dropped *';
+    VACUUM;
+    PRAGMA wal_checkpoint(TRUNCATE)`);
+  expect(new Set(readFileSync(file, "latin1").match(MARK))).toEqual(new Set(["mk00002;"]));
+  raw.close();
+  await storage.close();
+});
+
 test("a sweep that an earlier release owes leaves the rows where that release looks for them", async () => {
   const file = join(scratchDir(), "tablet.db");
   const earlier = await opened(file, /CREATE TABLE IF NOT EXISTS shapeshift_padded/);
