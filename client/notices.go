@@ -57,9 +57,7 @@ func (c *Client) takeNotices(space string, news *replica.News) {
 		c.endNotice(conflictName(n.Record.Key, n.ID()), n.Digest)
 	}
 	for _, closed := range news.Closed {
-		if name := conflictName(closed.Record, closed.ID); c.notices[name] != nil && !c.notices[name].Settled {
-			c.setNotice(name, nil)
-		}
+		c.setNotice(conflictName(closed.Record, closed.ID), nil)
 	}
 }
 

@@ -27,6 +27,7 @@ func (s *sender) notices() (all []lens.Effect) {
 	for record, c := range s.stored(notice.EndingsBetween) {
 		isOpenAgain := slices.ContainsFunc(s.view.Conflicts(record.Key), func(open lens.Conflict) bool { return open.ID() == c.ID() })
 		if !isOpenAgain && s.anonymize(c) {
+			record.Home = cmp.Or(record.Home, s.view.Name())
 			all = append(all, lens.Effect{Record: record, Closed: []lens.ConflictID{c.ID()}})
 		}
 	}

@@ -47,11 +47,12 @@ export class Downloads {
   /** If the user has copied a file's reference, a request for it says what she had then, since its record may have left her part. */
   private requestFor(hash: string, space: string): object {
     const { store, credentials } = this.host;
-    const had = [...store.rows.all(UPLOADS).values()]
-      .filter((upload) => upload.ref.includes(hash) && isOwn(upload, credentials.user))
-      .flatMap(({ seen = [] }) => seen)
-      .find((each) => each.space === space && each.cursor > 0);
-    return { get: hash, space, seen: had && { epoch: had.epoch, position: had.cursor } };
+    const [epoch, position = 0] =
+      [...store.rows.all(UPLOADS).values()].find(
+        (upload) =>
+          upload.seen?.[space] && upload.ref.includes(hash) && isOwn(upload, credentials.user),
+      )?.seen![space] ?? [];
+    return { get: hash, space, ...(position > 0 && { seen: { epoch, position } }) };
   }
 
   /** Returns the id of the copy to download into, which may have been begun before. */

@@ -125,10 +125,9 @@ export function takeNotice(
   tx.put(CONFLICTS, noticeKey(bare), { ...(open ?? known ?? bare), space, notice: true, settled });
 }
 
-/** A part is told when a conflict closes of which it can only have had a notice. */
-export function closeNotice(tx: Transaction, space: string, record: Address, id: ConflictId): void {
-  const key = `notice ${nameOf({ ...record, home: record.home || space }, id)}`;
-  if (tx.get(CONFLICTS, key)?.settled === false) tx.delete(CONFLICTS, key);
+/** A part is told when a conflict closes of which it can only have had a notice. The record's home is spelled out. */
+export function closeNotice(tx: Transaction, record: Address, id: ConflictId): void {
+  tx.delete(CONFLICTS, `notice ${nameOf(record as Required<Address>, id)}`);
 }
 
 /** Drops any notice of a conflict, even one that is still on its way. */

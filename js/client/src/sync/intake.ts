@@ -220,9 +220,9 @@ export class Intake {
     );
     for (const step of entries.flatMap(stepsOf)) {
       const { table, id } = step.record;
-      const { kind, closed = [] } = step.effect;
-      for (const notice of step.effect.notices ?? []) takeNotice(tx, space, step.record, notice);
-      if (!step.stamp.author) for (const each of closed) closeNotice(tx, space, step.record, each);
+      const { kind, closed = [], notices } = step.effect;
+      for (const notice of notices ?? []) takeNotice(tx, space, step.record, notice);
+      if (!step.stamp.author) for (const each of closed) closeNotice(tx, step.record, each);
       if (kind === RELEASE) askAboutHeld(tx, this.by.user);
       if (kind === ERASE)
         this.erasures.push({ table, id, home: step.record.home || undefined, space });
@@ -243,7 +243,7 @@ export class Intake {
       for (const each of closed)
         closeConflict(tx, space, step.record, each, {
           hasMoved: record.arrived > 0,
-          tellsLoser: !!step.effect.notices,
+          tellsLoser: !!notices,
         });
       if (opened.length > 0) openConflicts(tx, space, step.record, record.home, opened);
     }
