@@ -1896,3 +1896,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A former holder's work was refused in three more ways](former-holder-is-refused-in-three-ways.md)
 - [A device with a part missed news of its conflicts and held edits](part-misses-news-of-its-conflicts.md)
 - [A single node sent a whole part again after edits outside it](single-node-sends-a-whole-part-again.md)
+- [A held write is released onto an entity that an amendment has replaced](a-held-write-is-released-onto-a-replaced-entity.md)

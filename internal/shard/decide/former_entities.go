@@ -43,7 +43,16 @@ func (w *work) mayRemoveOtherMember(op *lens.Op) bool {
 	return w.layout.HasAmendments() && w.resolver.RemovesAmendedMember(op, w.seenRevision)
 }
 
-// checkFormerEntities rejects a device's edit that may have been made before an amendment, and writes to an entity which that has replaced.
+// mayHaveWaited reports whether an op may have waited out an amendment, in a device's queue or in a hold, and nobody has chosen it since.
+// A retry is such a choice, and an op that returns after a restore has been applied before.
+func (w *work) mayHaveWaited(op *lens.Op) bool {
+	if redo := w.run.Redo; redo != nil && op.Again != nil { // its release has made it a repeat of itself
+		return redo.Held && op.Again.Key.Writer == w.run.Writer && op.Again.Key.Seq == w.run.Seq && op.Again.First == lens.Cursor{}
+	}
+	return !op.Program && op.Again == nil
+}
+
+// checkFormerEntities rejects an edit that may have been made before an amendment, and writes to an entity which that has replaced.
 func (w *work) checkFormerEntities() *lens.Error {
 	if !w.layout.HasAmendments() || w.isGuest() || w.isReapplied() {
 		return nil
@@ -51,10 +60,14 @@ func (w *work) checkFormerEntities() *lens.Error {
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		keepsWinner := op.Settle != nil && !op.Settle.Lost
-		if !w.resolver.IsEntity(op.Table) || op.Program || op.Again != nil || op.Kind() == lens.Delete || keepsWinner {
+		if !w.resolver.IsEntity(op.Table) || !w.mayHaveWaited(op) || op.Kind() == lens.Delete || keepsWinner {
 			continue
 		}
-		if w.idsOf(formerEntities{op.Table, w.seenRevision(op)})[op.ID] {
+		after := w.seenRevision(op)
+		if redo := w.run.Redo; redo != nil { // it was checked against the earlier amendments before it was held
+			after = max(after, w.tx.RevisionAt(lens.Cursor{Epoch: redo.Epoch, Position: redo.Position}, redo.Epoch))
+		}
+		if w.idsOf(formerEntities{op.Table, after})[op.ID] {
 			return rejection(lens.RecordMissing, "%s had its key from a lens that has since been amended, so its records may now refer to another", w.name(op.Key))
 		}
 	}
@@ -62,6 +75,7 @@ func (w *work) checkFormerEntities() *lens.Error {
 }
 
 // idsOf finds some entities. References that pass through a lens have no index, so it reads all their records, once in a work.
+// Deleted ones count, since they may be restored.
 func (w *work) idsOf(of formerEntities) map[string]bool {
 	found, isKnown := w.amendments.replaced[of]
 	if isKnown || of.after >= w.resolver.LastAmendment() {
@@ -79,7 +93,7 @@ func (w *work) idsOf(of formerEntities) map[string]bool {
 			}
 			now := target(t)
 			for former := range t.Replaced(of.after) {
-				if former.Slot(r.Slot) == nil || !record.IsLive() {
+				if former.Slot(r.Slot) == nil {
 					continue
 				} else if then := target(former); then != now {
 					found[then] = true

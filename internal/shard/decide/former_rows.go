@@ -18,7 +18,7 @@ func (w *work) checkFormerRows() *lens.Error {
 	}
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
-		if op.Program || op.Again != nil {
+		if !w.mayHaveWaited(op) {
 			continue
 		}
 		for _, write := range op.Writes {

@@ -36,7 +36,8 @@ type Book struct {
 const (
 	// Once a bucket has more than maxUndivided entries, its book gets growth times as many buckets, up to maxBuckets.
 	maxUndivided, growth, maxBuckets = 32, 16, 4096
-	// maxClaimants is how many devices keep a claim on one thing. Older ones are not told of its loss.
+	// maxClaimants is how many authors keep a claim on one thing, before a program's takes the place of its subject's oldest program's.
+	// No device loses its claim to another.
 	maxClaimants = 64
 	// maxPast is how many former values of its fields an item remembers.
 	maxPast = 64
@@ -449,13 +450,14 @@ func (n *node) add(c claim) { n.addBeside(c, nil) }
 
 // addBeside is [node.add], but leaves the author's claims for which stays is true, unless that is nil.
 func (n *node) addBeside(c claim, stays func(*claim) bool) {
-	kept, count, first := 0, 0, 0
+	kept, count, first := 0, 0, -1
 	for i := range n.claims {
 		other := &n.claims[i]
 		if other.kind == c.kind && (c.kind != wrote || other.slot == c.slot && other.field == c.field) {
 			if !other.by.IsColleague(c.by) && !c.by.First.Before(other.by.First) && (stays == nil || !stays(other)) {
 				continue
-			} else if count++; count == 1 {
+			}
+			if count++; first < 0 && c.by.IsLikeProgram(other.by) {
 				first = kept
 			}
 		}
@@ -463,7 +465,7 @@ func (n *node) addBeside(c claim, stays func(*claim) bool) {
 			n.claims[kept-1] = *other
 		}
 	}
-	if n.claims = slices.Delete(n.claims, kept, len(n.claims)); count >= maxClaimants {
+	if n.claims = slices.Delete(n.claims, kept, len(n.claims)); count >= maxClaimants && first >= 0 {
 		n.claims = slices.Delete(n.claims, first, first+1)
 	}
 	n.claims = append(n.claims, c)

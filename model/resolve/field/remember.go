@@ -57,7 +57,7 @@ func (r *resolution) addClaim(c claim) {
 			displaced, c.onRejected = i, c.onRejected || other.onRejected
 			break
 		}
-		if count++; oldest < 0 && c.by.Program && other.by.Program && other.by.Subject == c.by.Subject {
+		if count++; oldest < 0 && c.by.IsLikeProgram(other.by) {
 			oldest = i
 		}
 		if own < 0 && !other.by.IsColleague(c.by) && other.by.Subject == c.by.Subject {
