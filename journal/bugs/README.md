@@ -1897,3 +1897,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A device with a part missed news of its conflicts and held edits](part-misses-news-of-its-conflicts.md)
 - [A single node sent a whole part again after edits outside it](single-node-sends-a-whole-part-again.md)
 - [A held write is released onto an entity that an amendment has replaced](a-held-write-is-released-onto-a-replaced-entity.md)
+- [A deferred trigger that refused one row stopped the sink](deferred-trigger-stops-the-sink.md)
+- [An export during a restore succeeded with no records](export-during-a-restore-succeeds-with-no-records.md)
+- [A revert missed damage that had returned before the work which it spoiled](revert-misses-damage-that-returned-first.md)
+- [One row that a trigger would not delete kept other rows in the sink](sink-keeps-other-rows-behind-one-that-a-trigger-holds.md)

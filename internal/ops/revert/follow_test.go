@@ -112,3 +112,15 @@ func TestAnIncrementThatHasReturnedOutOfTurnIsReverted(t *testing.T) {
 	returningInReverse(t, `cy v1 create jobs/j {"parts": 10}`, add(5), add(100)).do(`revert bot
 		ana v1 sees jobs/j {"parts": 15}`)
 }
+
+func TestDamageThatHasReturnedBeforeTheWorkThatItSpoiledIsListed(t *testing.T) {
+	write := func(notes string) func(*client.Space) (*client.Edit, error) {
+		return func(s *client.Space) (*client.Edit, error) {
+			return s.Update("jobs", "j", map[string]any{"notes": notes})
+		}
+	}
+	s := returningInReverse(t, `cy v1 create jobs/j {"notes": "nothing to report"}`, write("gas leak"), write("gas"))
+	if summary := s.run(s.job("bot"), "j.notes:changed"); summary.Remaining != 1 {
+		t.Errorf("the summary is %+v", summary)
+	}
+}

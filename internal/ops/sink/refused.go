@@ -67,12 +67,15 @@ func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *ref
 	return db.replaceErased(ctx, conn, refused, due)
 }
 
-// narrow takes out of a change what PostgreSQL refuses. Removals that it refuses are noted under the empty id.
+// narrow takes out of a change what PostgreSQL refuses. If it refuses any removal whatever, that is noted under the empty id.
 func (db *database) narrow(
 	ctx context.Context, conn *pgx.Conn, refused *refusedRows, line *model.FeedLine, change *model.FeedChange, due replacements,
 ) (err error) {
 	space, kept := line.Space, []json.RawMessage(nil)
-	change.Records, err = db.sift(ctx, conn, space, change.Collection, change.Records, func(record json.RawMessage, why error) {
+	tryRecords := func(records []json.RawMessage) error {
+		return db.try(ctx, conn, space, model.FeedChange{Collection: change.Collection, Records: records}, nil)
+	}
+	change.Records, err = sift(change.Records, tryRecords, func(record json.RawMessage, why error) {
 		if refused.add(space, rowName{change.Collection, idOf(record)}, why); isFromTrigger(why) {
 			kept = append(kept, record)
 		} else {
@@ -85,13 +88,56 @@ func (db *database) narrow(
 	if err != nil || change.Range == nil && len(change.Removed) == 0 {
 		return err
 	}
-	why := db.try(ctx, conn, space, *change, refused.spared(space, change))
+	try := func() error { return db.try(ctx, conn, space, *change, refused.spared(space, change)) }
+	why := try()
+	if isFromTrigger(why) {
+		if err := db.spareRemovals(ctx, conn, refused, space, change); err != nil {
+			return err
+		}
+		why = try()
+	}
 	if !isFromTrigger(why) {
 		return why
 	}
-	refused.add(space, rowName{collection: change.Collection}, why)
+	refused.add(space, rowName{collection: change.Collection}, refusedRemoval{why}) // the trigger is for the statement
 	change.Range, change.Removed = nil, nil
 	return nil
+}
+
+// A refusedRemoval says why a row is still there.
+type refusedRemoval struct{ error }
+
+func (r refusedRemoval) Unwrap() error { return r.error }
+
+// spareRemovals notes each row that a change would remove and a trigger keeps, and has the change leave it.
+func (db *database) spareRemovals(ctx context.Context, conn *pgx.Conn, refused *refusedRows, space string, change *model.FeedChange) error {
+	t, doomed := db.tables[change.Collection], slices.Clone(change.Removed)
+	if change.Range != nil {
+		kept := []string{}
+		for _, record := range change.Records {
+			kept = append(kept, t.sought(idOf(record)))
+		}
+		for _, id := range slices.Concat(doomed, refused.spared(space, change)) {
+			kept = append(kept, t.sought(id))
+		}
+		from, arguments := t.inRange(&t.parts[0], space, change.Range, kept)
+		found, _ := conn.Query(ctx, "SELECT id "+from, arguments...) // its error comes with the rows
+		texts, err := pgx.CollectRows(found, pgx.RowTo[string])
+		if err != nil {
+			return err
+		}
+		for _, text := range texts {
+			doomed = append(doomed, idOfText.Replace(text))
+		}
+	}
+	try := func(ids []string) error {
+		return db.try(ctx, conn, space, model.FeedChange{Collection: change.Collection, Removed: ids}, nil)
+	}
+	removed, err := sift(doomed, try, func(id string, why error) {
+		refused.add(space, rowName{change.Collection, id}, refusedRemoval{why})
+	})
+	change.Removed = removed
+	return err
 }
 
 // spared returns the ids in a change's range whose rows must stay, since a trigger has refused to let them be replaced.
@@ -128,6 +174,7 @@ func (db *database) try(ctx context.Context, conn *pgx.Conn, space string, chang
 		return err
 	}
 	trial.flush(batch)
+	batch.Queue("SET CONSTRAINTS ALL IMMEDIATE") // a deferred trigger would otherwise wait for the commit
 	tx, err := conn.BeginTx(ctx, db.fenced())
 	if err != nil {
 		return err
@@ -190,24 +237,22 @@ func idOf(record json.RawMessage) (id string) {
 	return id
 }
 
-// sift returns the records that PostgreSQL takes, and tells of the others. It tries them in halves, and commits none.
-func (db *database) sift(
-	ctx context.Context, conn *pgx.Conn, space, collection string, records []json.RawMessage, refused func(record json.RawMessage, why error),
-) ([]json.RawMessage, error) {
-	if len(records) == 0 {
+// sift returns the records or the removals that PostgreSQL takes, and tells of the others. It tries them in halves.
+func sift[T any](all []T, try func([]T) error, refused func(one T, why error)) ([]T, error) {
+	if len(all) == 0 {
 		return nil, nil
 	}
-	if why := db.try(ctx, conn, space, model.FeedChange{Collection: collection, Records: records}, nil); !isAboutValues(why) {
-		return records, why
-	} else if len(records) == 1 {
-		refused(records[0], why)
+	if why := try(all); !isAboutValues(why) {
+		return all, why
+	} else if len(all) == 1 {
+		refused(all[0], why)
 		return nil, nil
 	}
-	first, err := db.sift(ctx, conn, space, collection, records[:len(records)/2], refused)
+	first, err := sift(all[:len(all)/2], try, refused)
 	if err != nil {
 		return nil, err
 	}
-	rest, err := db.sift(ctx, conn, space, collection, records[len(records)/2:], refused)
+	rest, err := sift(all[len(all)/2:], try, refused)
 	return slices.Concat(first, rest), err
 }
 
@@ -222,8 +267,11 @@ func (db *database) lacking() (all []error) {
 				}
 			}
 			what := fmt.Sprintf("rows that PostgreSQL refuses, such as %s %.80q", first.collection, first.id)
-			if first.id == "" {
+			if _, isRemoval := names[first].(refusedRemoval); isRemoval {
 				what = "removals from " + first.collection + " that PostgreSQL refuses"
+				if first.id != "" {
+					what += fmt.Sprintf(", such as %.80q", first.id)
+				}
 			}
 			why := fmt.Sprint(names[first])
 			if slices.ContainsFunc(slices.Collect(maps.Values(names)), isFromTrigger) {

@@ -77,6 +77,46 @@ func TestARecordThatATriggerRefusesHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+func TestADeferredTriggerHoldsUpNoOtherRecord(t *testing.T) {
+	o := newOrders(t)
+	o.copyOrders()
+	o.execute(`CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;
+		CREATE CONSTRAINT TRIGGER late AFTER INSERT ON v2.orders INITIALLY DEFERRED FOR EACH ROW WHEN (new.id = 'bad') EXECUTE FUNCTION refuse()`)
+	o.write("north:a", 1, create("orders", "bad", nil), create("orders", "good", nil))
+	s := o.sink(2)
+	s.Once, s.Trouble = true, func(err error) {
+		if !strings.Contains(err.Error(), "north:a lacks") {
+			t.Fatal(err)
+		}
+	}
+	if err := s.Run(t.Context()); err == nil || o.selects(orderIDs) != "north:a/good north:a/o" {
+		t.Errorf("got %v, with the orders %s", err, o.selects(orderIDs))
+	}
+}
+
+func TestARowThatATriggerKeepsKeepsNoOther(t *testing.T) {
+	o := newOrders(t)
+	o.write("north:a", 1, create("orders", "deleted", nil), create("orders", "erased", nil), create("orders", "held", nil))
+	o.copyOrders()
+	o.execute(`CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'on hold'; END $$;
+		CREATE TRIGGER hold BEFORE DELETE ON v2.orders FOR EACH ROW WHEN (old.id = 'held') EXECUTE FUNCTION refuse()`)
+	o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "deleted"}, lens.NamedOp{Op: "delete", Collection: "orders", ID: "held"})
+	o.fallsShort()
+	if got := o.selects(orderIDs); got != "north:a/erased north:a/held north:a/o" {
+		t.Errorf("after an edit, the orders are %q", got)
+	}
+	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders", "erased", 1, model.Erase{}))
+	o.fallsShort() // which copies the space again
+	if got := o.selects(orderIDs); got != "north:a/held north:a/o" {
+		t.Errorf("after a copy, the orders are %q", got)
+	}
+	o.execute("DROP FUNCTION refuse CASCADE")
+	o.copyOrders()
+	if got := o.selects(orderIDs); got != "north:a/o" {
+		t.Errorf("without the trigger, the orders are %q", got)
+	}
+}
+
 func TestATriggerThatRefusesForAWhileCostsNoRow(t *testing.T) {
 	t.Parallel()
 	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)

@@ -58,7 +58,9 @@ type part struct {
 	name     string // with its schema, and quoted
 	from, to int
 
-	create, index, upsert, remove, clear, clearThrough string
+	create, index, upsert, remove string
+	// after and through end a statement about the rows in a range.
+	after, through string
 	// hasOther takes the arguments of upsert, and asks whether any value of a stored row would be replaced.
 	hasOther string
 	// hasErasable is hasOther for the changes that an erasure can make.
@@ -209,8 +211,8 @@ func (t *table) newPart(name string, from, to int) part {
 		FROM (SELECT to_jsonb(t.*) AS cells FROM %s t WHERE space = $1 AND %s = $2) stored, pg_attribute
 		WHERE attrelid = $3::text::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND '"' || attname || '"' <> ALL($4::text[])`, name, id)
 	p.remove = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s = ANY($2::text[])", name, id)
-	p.clear = fmt.Sprintf("DELETE FROM %s WHERE space = $1 AND %s NOT IN (SELECT unnest($2::text[])) AND %[2]s > $3", name, id)
-	p.clearThrough = p.clear + " AND " + id + " <= $4"
+	p.after = fmt.Sprintf("FROM %s WHERE space = $1 AND %s NOT IN (SELECT unnest($2::text[])) AND %[2]s > $3", name, id)
+	p.through = p.after + " AND " + id + " <= $4"
 	return p
 }
 
@@ -255,14 +257,19 @@ func (r *rows) add(batch *pgx.Batch, space string, change model.FeedChange, spar
 	for _, id := range change.Removed {
 		byID[id] = nil
 	}
-	for _, p := range r.parts {
-		if span := change.Range; span != nil && span.Through != nil {
-			batch.Queue(p.clearThrough, space, kept, r.sought(span.After), r.sought(*span.Through))
-		} else if span != nil {
-			batch.Queue(p.clear, space, kept, r.sought(span.After))
-		}
+	for i := 0; i < len(r.parts) && change.Range != nil; i++ {
+		from, arguments := r.inRange(&r.parts[i], space, change.Range, kept)
+		batch.Queue("DELETE "+from, arguments...)
 	}
 	return nil
+}
+
+// inRange returns the end of a statement about a part's rows in a range, but for some ids as they are [table.sought].
+func (t *table) inRange(p *part, space string, span *model.IDRange, but []string) (from string, arguments []any) {
+	if span.Through == nil {
+		return p.after, []any{space, but, t.sought(span.After)}
+	}
+	return p.through, []any{space, but, t.sought(span.After), t.sought(*span.Through)}
 }
 
 func (r *rows) flush(batch *pgx.Batch) {
@@ -358,6 +365,8 @@ var (
 	zeroInJSON = strings.NewReplacer(`\\`, `\\`, `\u0000`, `\ufffd`)
 	// zeroInID keeps ids apart and in order, which U+FFFD would not.
 	zeroInID = strings.NewReplacer("\x00", "\x01\x01", "\x01", "\x01\x02")
+	// idOfText undoes that.
+	idOfText = strings.NewReplacer("\x01\x01", "\x00", "\x01\x02", "\x01")
 )
 
 func idText(id string) string { return zeroInID.Replace(id) }

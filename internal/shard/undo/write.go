@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -70,10 +71,23 @@ func (p *Planner) selectedFields(r *record) (slots []*lens.Slot) {
 		if !p.selects(&r.Steps[i].Stamp) {
 			continue
 		}
-		for _, c := range r.Steps[i].Cells {
-			if s := p.t.Slot(c.Slot); s != nil && !slices.ContainsFunc(slots, func(other *lens.Slot) bool { return slices.Contains(other.Field(), s) }) {
+		for _, slot := range slotsOf(&r.Steps[i]) {
+			if s := p.t.Slot(slot); s != nil && !slices.ContainsFunc(slots, func(other *lens.Slot) bool { return slices.Contains(other.Field(), s) }) {
 				slots = append(slots, s)
 			}
+		}
+	}
+	return slots
+}
+
+// slotsOf returns those that a step has changed. An op that returned before the one that it rests on has left no cell, since its work is in that one's.
+func slotsOf(step *resolve.PastStep) (slots []schema.Slot) {
+	for _, c := range step.Cells {
+		slots = append(slots, c.Slot)
+	}
+	if step.Op != nil && step.HasReturned() {
+		for _, w := range step.Op.Writes {
+			slots = append(slots, w.Slot)
 		}
 	}
 	return slots
