@@ -1901,3 +1901,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An export during a restore succeeded with no records](export-during-a-restore-succeeds-with-no-records.md)
 - [A revert missed damage that had returned before the work which it spoiled](revert-misses-damage-that-returned-first.md)
 - [One row that a trigger would not delete kept other rows in the sink](sink-keeps-other-rows-behind-one-that-a-trigger-holds.md)
+- [Two rows are bad if one gives the other a visit, and keeps one of its photos](upsert-cannot-keep-an-item-whose-parent-it-gives-away.md)

@@ -7,3 +7,5 @@
 **The cause** is not traced. Seed 917, with `QUIET=1`, repeats. The source repeats a dispatcher's move, and the move back, before she returns. So her move is rejected, and a technician's edits stay held.
 
 **It is open.** No fix has been tried for it, and it has no script in `lab/open`.
+
+**Later runs.** Of seeds 5001 to 5020, 17 passed, and 5002, 5014 and 5017 failed in this way. In each, the scopes' guard refused or held a technician's returning handover of a job, since "it changes who reads a record that this user cannot read". Her colleague's later edits of that job then failed the rule for own jobs. Why she could not read the record is not traced.

@@ -6,7 +6,7 @@
 
 **The cause.** The cluster merges a field by the rule of the newest version that has it. The source read the rule of its own version.
 
-**The fix.** The source asks the same function as the cluster, `Translator.MergeRule`, and asks again whenever the catalog changes. See `noteSums` in `internal/ops/source/short_sums.go`.
+**The fix.** The source asks the same function as the cluster, `Translator.MergeRule`, and asks again whenever the catalog changes. See `noteMerges` in `internal/ops/source/short_sums.go`.
 
 **The test** is `TestAFieldThatALaterVersionHasMadeASumIsOne`.
 

@@ -27,8 +27,8 @@ timed() {
 
 printf '%8s %8s %8s %8s\n' first same changed 'no id'
 for binary; do
-	"$binary" serve --data "$dir/data" --listen "${url#http://}" 2>"$dir/node.log" &
-	curl -fs --retry 60 --retry-delay 1 --retry-all-errors "$url/readyz" >/dev/null
+	"$binary" serve --no-auth --data "$dir/data" --listen "${url#http://}" 2>"$dir/node.log" &
+	curl -fs --retry 60 --retry-delay 1 --retry-all-errors "$url/readyz" >/dev/null || { cat "$dir/node.log" >&2 && exit 1; }
 	"$binary" migrate publish "$dir/001.yaml" --url "$url" >/dev/null
 	first=$(timed "^$rows records imported" first.csv jobs --upsert)
 	same=$(timed " $rows already there" first.csv jobs --upsert)

@@ -283,3 +283,14 @@ func TestEachNightMakesJustTheChangesOfItsRow(t *testing.T) {
 		}
 	})
 }
+
+func TestARowKeepsAnItemWhoseParentItGivesToAnother(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: depots.visits.photos, type: list, of: {note: string}}")
+		d.collection = "depots"
+		d.upsert(`{"id":"a","visits":[]}`+"\n"+`{"id":"b","visits":[{"id":"1","photos":[{"id":"p","note":"Seen"}]},{"id":"2"}]}`, 0, "--version=2")
+		d.upsert(`{"id":"a","visits":[{"id":"1","photos":[]}]}`+"\n"+`{"id":"b","visits":[{"id":"2","photos":[{"id":"p"}]}]}`, 0, "--version=2")
+		d.shows("depots", "a", "visits", "[map[id:1 permits:<nil> photos:[]]]")
+		d.shows("depots", "b", "visits", "[map[id:2 permits:<nil> photos:[map[id:p note:Seen]]]]")
+	})
+}

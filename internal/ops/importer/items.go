@@ -61,8 +61,9 @@ func (r *run) settleItems(ctx context.Context, rows []*item) error {
 			free[item.key()] = item
 		}
 	}
-	takers := map[int]*item{} // by line
+	takers, all := map[int]*item{}, map[int]*item{} // by line
 	for _, it := range rows {
+		all[it.line] = it
 		if len(it.claims) == 0 && !it.restatesDrop {
 			continue
 		} else if err := r.bring(ctx, it, free); err != nil {
@@ -71,7 +72,7 @@ func (r *run) settleItems(ctx context.Context, rows []*item) error {
 		takers[it.line] = it
 	}
 	for _, it := range rows {
-		r.release(it, takers)
+		r.release(it, takers, all)
 	}
 	return nil
 }
@@ -116,12 +117,14 @@ func (r *run) readDeleted(ctx context.Context, it *item, id recordID) (*node, er
 }
 
 // release has a row delete each item that it drops, unless another row lists it. The row then waits for that one.
-func (r *run) release(it *item, takers map[int]*item) {
+func (r *run) release(it *item, takers, all map[int]*item) {
 	for _, item := range it.leaving() {
 		switch line := r.lines[keyOf(it.space, item.key())]; {
 		case line == it.line:
 		case takers[line] != nil:
 			it.takers = append(it.takers, takers[line])
+		case all[line] != nil && all[line].record.addPlaces(map[recordID]placed{})[item.key()].node != nil:
+			// That row has given this one the item's parent, and keeps the item. It moves it back itself.
 		case line != 0:
 			it.err = cmp.Or(it.err, fmt.Errorf("its item %.60q of %s cannot go to line %d, whose record is new or has gone", item.id, item.name, line))
 		case r.firstUnread != 0:

@@ -38,18 +38,19 @@ func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting
 	if seen.Absence == admin.Deleted {
 		return removal, nil
 	}
-	k := key{t.parent.name, f.rows[own].Values.text(parentOf)}
+	holder, _ := t.parentIn(f.rows[own].Values)
+	k := t.parentKeyIn(f.rows[own].Values)
 	parent, isKnown := f.parents[k]
 	if !isKnown && k.id != "" {
 		var err error
-		if parent, err = f.look(ctx, seen.Space, t.parent, k.id); err != nil {
+		if parent, err = f.look(ctx, seen.Space, holder, k.id); err != nil {
 			return isReported, err
 		}
 	}
 	if f.parents[k] = parent; seen.Absence == admin.Erased {
 		return removal, nil
 	} else if parent.Record == nil && k.id != "" {
-		above, err := f.of(ctx, t.parent, k.id, parent)
+		above, err := f.of(ctx, holder, k.id, parent)
 		if above == isRemoved {
 			return removal, err
 		}

@@ -133,8 +133,8 @@ func TestADeleteOfARecordThatAFilterHidesIsListed(t *testing.T) {
 	})
 }
 
-func TestAMoveDeletesNoRowOfAChildThatItsOtherParentHides(t *testing.T) {
-	w := newWorld(t)
+// followsChecks starts a source with a table of children that have two parents, of which the job is the second.
+func (w *world) followsChecks() {
 	w.publishes(`{version: 3, steps: [{create: checks, fields: {
 		asset: {type: ref, to: spares, on_delete: cascade}, job: {type: ref, to: jobs, on_delete: cascade}, remark: string}}]}`)
 	w.version = 3
@@ -145,6 +145,11 @@ func TestAMoveDeletesNoRowOfAChildThatItsOtherParentHides(t *testing.T) {
 	s.Tables, s.WriteBack = append(s.Tables, "spare=spares", "checks"), append(s.WriteBack, "checks.remark")
 	w.follow(s)
 	w.hears("following")
+}
+
+func TestAMoveDeletesNoRowOfAChildThatItsOtherParentHides(t *testing.T) {
+	w := newWorld(t)
+	w.followsChecks()
 	w.writes("d1:a", "delete", "spares", "x1", nil)
 	w.selects("x1 deleted", problems)
 	w.sql("UPDATE wo SET crew = 'b' WHERE id = 'j1'")
@@ -153,4 +158,24 @@ func TestAMoveDeletesNoRowOfAChildThatItsOtherParentHides(t *testing.T) {
 	w.selects("c1 deleted", problems)
 	w.writes("d1:a", "delete", "checks", "c2", nil)
 	w.selects("c1", "SELECT id FROM checks")
+}
+
+func TestAChildGoesWithItsSecondParentWhileItHasNoFirst(t *testing.T) {
+	w := newWorld(t)
+	w.followsChecks()
+	w.sql("INSERT INTO wo (id, title, crew) VALUES ('x1', 'Namesake', 'b'); INSERT INTO checks VALUES ('c3', NULL, 'x1', 'New'); UPDATE checks SET asset = NULL WHERE id = 'c2'")
+	w.shows("d1:b", "checks", "c3", fields{"job": "x1"})
+	w.shows("d1:a", "checks", "c2", fields{"asset": nil})
+	w.sql("UPDATE wo SET crew = 'c' WHERE id = 'x1'")
+	w.shows("d1:c", "checks", "c3", fields{"job": "x1"})
+	w.sql("UPDATE checks SET remark = 'Moved' WHERE id = 'c3'")
+	w.shows("d1:c", "checks", "c3", fields{"remark": "Moved"})
+
+	w.writes("d1:c", "create", "checks", "hers", fields{"job": "x1"})
+	w.writes("d1:a", "delete", "checks", "c2", nil)
+	w.selects("c1; c3; hers", "SELECT id FROM checks ORDER BY id")
+	w.sql("UPDATE checks SET remark = 'Ours' WHERE id = 'hers'; DELETE FROM checks WHERE id = 'c3'")
+	w.shows("d1:c", "checks", "hers", fields{"remark": "Ours"})
+	w.shows("d1:c", "checks", "c3", nil)
+	w.selects("", problems)
 }

@@ -95,7 +95,7 @@ func (all shadows) homeOf(t *table, id string) string {
 	} else if t.parent == nil {
 		return known.text(spaceOf)
 	}
-	return all.homeOf(t.parent, known.text(parentOf))
+	return all.homeOf(t.parentIn(known))
 }
 
 // setAside keeps a space that cannot be read from stopping the others.

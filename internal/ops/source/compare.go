@@ -120,7 +120,7 @@ func (c *comparison) step(ctx context.Context) error {
 	}
 	places := []string{c.name}
 	if t.parent != nil {
-		places = slices.Collect(maps.Keys(c.seen[t.parent]))
+		places = t.placesBelow(c.seen)
 	}
 	if err := c.findAbsent(ctx, t, places, c.seen[t]); err != nil {
 		return err

@@ -125,7 +125,7 @@ func (d *decision) decideInsertion() {
 			return
 		}
 	case t.shape.List == nil:
-		w.values[parentOf] = w.values[t.parentKey[0].path]
+		w.values[parentOf] = t.nameParent(w.values)
 	case d.listedIn == "": // the lead to its present parent finds it
 		return
 	default:

@@ -56,8 +56,8 @@ func (m mapping) valuesSet(e *edit) (map[key]values, error) {
 		}
 		if op.Parent != "" {
 			set[parentOf] = op.Parent
-		} else if t.parent != nil && set[t.parentKey[0].path] != nil {
-			set[parentOf] = set[t.parentKey[0].path]
+		} else if t.parent != nil && t.givesParent(set) {
+			set[parentOf] = t.nameParent(set)
 		}
 	}
 	return all, nil
@@ -83,12 +83,13 @@ func (p *planning) findFirstSpaces(ctx context.Context) error {
 		if row.table.parent == nil || len(parts) == 0 {
 			continue
 		}
-		first, parent := parts[0].Values.text(spaceOf), parts[0].Values.text(parentOf)
+		first := parts[0].Values.text(spaceOf)
+		holder, parent := row.table.parentIn(parts[0].Values)
 		_, present := p.locate(row.table, row.id)
 		if first == "" || parent == "" || first == present {
 			continue
 		}
-		seen, err := p.Client.Look(ctx, first, row.table.parent.shape.Name, parent, p.Version)
+		seen, err := p.Client.Look(ctx, first, holder.shape.Name, parent, p.Version)
 		if err != nil && !admin.Is(err, model.Quarantined) && !admin.Is(err, model.Forbidden) {
 			return err
 		} else if err == nil && seen.Record != nil && seen.Space == present {
@@ -138,7 +139,7 @@ func (s *shadow) amendPart(t *table) {
 				delete(later.Values, name)
 				delete(later.Was, name)
 				delete(s.Held, name)
-			} else if t.shape.Field(name).Merge == "" {
+			} else if t.merges[name] == "" {
 				first.Values[name] = v
 			}
 		}

@@ -282,7 +282,7 @@ func (r *session) loadAncestors(ctx context.Context, rows shadows, known func(ke
 		var parents []key
 		for k, s := range rows {
 			if k.table == t.name {
-				parents = append(parents, key{t.parent.name, s.Values.text(parentOf)}, key{t.parent.name, known(k).text(parentOf)})
+				parents = append(parents, t.parentKeyIn(s.Values), t.parentKeyIn(known(k)))
 			}
 		}
 		if err := r.loadShadows(ctx, rows, parents); err != nil {
@@ -310,7 +310,7 @@ func (p *planning) locate(t *table, id string) (root key, space string) {
 	if t.parent == nil {
 		return k, at.text(spaceOf)
 	}
-	root, space = p.locate(t.parent, at.text(parentOf))
+	root, space = p.locate(t.parentIn(at))
 	return root, cmp.Or(space, p.known(k).text(spaceOf))
 }
 
@@ -331,9 +331,9 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 	if s.space = space; p.quarantined[space] && len(replaced(before, after)) > 0 {
 		return nil, errQuarantined(space)
 	} else if t.parent != nil && !s.isDelete {
-		newRoot, newSpace := p.locate(t.parent, after.text(parentOf))
+		newRoot, newSpace := p.locate(t.parentIn(after))
 		if newSpace == "" {
-			return nil, fmt.Errorf("its parent %.80q is not in the cluster", after.text(parentOf))
+			return nil, fmt.Errorf("its parent %.80q is not in the cluster", t.parentKeyIn(after).id)
 		} else if before[lifeOf] != nil && newSpace != space {
 			return nil, fmt.Errorf("its new parent is in %s, and a child cannot leave %s without its parent. Give the row a new key", newSpace, space)
 		}

@@ -163,7 +163,7 @@ func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict)
 	}
 	isOrphan := false
 	if t.parent != nil {
-		parent := key{t.parent.name, d.shadows[k].Values.text(parentOf)}
+		parent := t.parentKeyIn(d.shadows[k].Values)
 		if err := d.loadShadows(ctx, d.shadows, []key{parent}); err != nil {
 			return false, err
 		}

@@ -143,7 +143,9 @@ func (s *shadow) take(t *table, row []cell, zone *time.Location) {
 		}
 	}
 	if t.parent != nil {
-		s.Values[parentOf] = idOf(t.parentKey, s.Locators)
+		if s.Values[parentOf] = idOf(t.parentKey, s.Locators); s.Values[parentOf] == "" && t.spares != nil {
+			s.Values[parentOf] = t.nameParent(s.Values)
+		}
 		return
 	}
 	space, err := t.space.fill(s.Locators)

@@ -55,14 +55,15 @@ func (s *step) changedSums() (paths []string) {
 
 // isSum reports whether a field merges as one. The table may be nil.
 func (t *table) isSum(path string) bool {
-	return t != nil && t.sums[path]
+	return t != nil && t.merges[path] == schema.MergeSum
 }
 
-func (t *table) noteSums(merging *lens.Translator, version uint32) {
-	t.sums = map[string]bool{}
+func (t *table) noteMerges(merging *lens.Translator, version uint32) {
+	t.merges = map[string]schema.MergeRule{}
 	for _, f := range t.shape.Fields {
-		slot := merging.Slot(f.Slot) // a restore may have lost it
-		t.sums[f.Path] = slot != nil && merging.MergeRule(slot, version) == schema.MergeSum
+		if slot := merging.Slot(f.Slot); slot != nil { // a restore may have lost it
+			t.merges[f.Path] = merging.MergeRule(slot, version)
+		}
 	}
 }
 
@@ -79,7 +80,7 @@ func (r *session) followMerging(entries []schema.Entry, revision uint64) error {
 		return refusal{err}
 	}
 	for _, t := range r.tables {
-		t.noteSums(r.merging, r.Version)
+		t.noteMerges(r.merging, r.Version)
 	}
 	return nil
 }
