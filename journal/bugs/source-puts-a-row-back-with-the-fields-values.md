@@ -9,3 +9,5 @@
 **The fix.** A column that the removed row had, and that is not written back, gets its own value again.
 
 **The test** is `TestARowIsPutBackWithItsOwnValuesInTheColumnsThatAreNotWrittenBack`. The fix costs nothing.
+
+**A lead that did not hold.** By reading, the same function seemed to lose a change that the cluster had refused, if the child was deleted and restored before the retry. A test of that passed with no fix. The stream brings the source's own delete first, and the row is then put back as it was.
