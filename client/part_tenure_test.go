@@ -59,6 +59,52 @@ func TestAFormerHoldersEditThatIsHeldInAnotherSpaceIsReleased(t *testing.T) {
 	d.finds(office, "j", crewB, fields{"status": "Done"})
 }
 
+func TestAPartOfTheNewSpaceTakesNothingFromAWriterOfTheOld(t *testing.T) {
+	t.Parallel()
+	d := depotWith(t, "{version: 1, "+byTech+"}")
+	office, all := d.user("office", crewA, crewB)
+	must.Get(all.Create(jobs, "j", fields{"tech": "bo"}))
+	d.syncsOnce(office)
+	ana, hers := d.open(d.configFor(auth.Grant{Subject: "ana", Write: []string{crewA}, WritePart: []string{crewB}}, client.NewMemory(), crewA))
+	d.sync(ana)
+	edit := must.Get(hers.Update(jobs, "j", fields{"status": "Done"}))
+	grab := must.Get(hers.Update(jobs, "j", fields{"tech": "ana"}))
+	must.Get(all.QueueMove(jobs, "j", crewB, nil))
+	d.syncsOnce(office)
+	d.gets(ana, edit, "")
+	d.gets(ana, grab, lens.RuleRefused)
+}
+
+func TestWhatAWholeDeviceIsSentLiveCountsAsHeld(t *testing.T) {
+	for name, rules := range map[string]string{"the space was empty": byTech, "the scopes are new": "rules: [{name: any, collection: jobs, allow: 'true'}]"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := depotWith(t, "{version: 1, "+rules+"}")
+			office, all := d.user("office", crewA)
+			if rules != byTech {
+				must.Get(all.Create(jobs, "older", nil))
+				d.sync(office)
+			}
+			storage := client.NewMemory()
+			ana, hers := d.open(d.configFor(auth.Grant{Subject: "ana", Write: []string{crewA}}, storage, crewA))
+			ana.Connect()
+			must.Do(t, ana.Sync(d.ctx))
+			d.publish(byTech)
+			must.Get(all.Create(jobs, "j", fields{"tech": "bo"}))
+			d.sync(office)
+			for job, _ := hers.Get(jobs, "j"); job == nil && pause.For(d.ctx, 10*time.Millisecond); {
+				job, _ = hers.Get(jobs, "j")
+			}
+			ana.Disconnect()
+			must.Get(hers.Update(jobs, "j", fields{"status": "Done"}))
+			ana.Close()
+			ana, _ = d.open(d.configFor(auth.Grant{Subject: "ana", WritePart: []string{crewA}}, storage, crewA))
+			d.sync(ana)
+			d.finds(office, "j", crewA, fields{"status": "Done"})
+		})
+	}
+}
+
 // awaitRelease waits until a device lists no edit as held.
 func (d *depot) awaitRelease(c *client.Client) {
 	d.Helper()

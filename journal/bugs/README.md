@@ -1893,7 +1893,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [No node was ready while all disks stalled and nobody wrote](no-node-is-ready-while-all-disks-stall-and-nobody-writes.md)
 - [Devices' tests of their links fed an overload](tests-of-the-link-feed-an-overload.md)
 - [An amendment served a field that had been hidden](amendment-serves-a-hidden-field.md)
-- [A former holder's work was refused in three more ways](former-holder-is-refused-in-three-ways.md)
+- [A former holder's work was refused in five more ways](former-holder-is-refused-in-five-ways.md)
 - [A device with a part missed news of its conflicts and held edits](part-misses-news-of-its-conflicts.md)
 - [A single node sent a whole part again after edits outside it](single-node-sends-a-whole-part-again.md)
 - [A held write is released onto an entity that an amendment has replaced](a-held-write-is-released-onto-a-replaced-entity.md)

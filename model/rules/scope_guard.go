@@ -29,6 +29,8 @@ type Guard struct {
 	Children func(table, link schema.Slot, parent string) []string
 	History  History
 	Tenures  Tenures
+	// HasHadArrivals says that the edit has followed its records from a space of which the token holds all.
+	HasHadArrivals bool
 	// Departed, if set, returns a record as it left the space, with the position at which it did, or 0. History then has its past too.
 	Departed func(lens.Key) (_ *lens.Record, left uint64)
 	// Conflicts returns the open ones of a record.

@@ -156,7 +156,7 @@ func (g *Guard) mayChange(key lens.Key) bool {
 	if g.held[key] || !g.Record(key).Exists() {
 		return true
 	}
-	isHers := g.Holds(key, g.Record) || g.hasMade(key) || g.hasHeld(key)
+	isHers := g.HasHadArrivals && g.Record(key).Arrived != 0 || g.Holds(key, g.Record) || g.hasMade(key) || g.hasHeld(key)
 	if isHers {
 		if g.held == nil {
 			g.held = map[lens.Key]bool{}

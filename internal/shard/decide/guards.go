@@ -123,6 +123,7 @@ func (w *work) newGuarding() guarding {
 		m := w.openMarks()
 		g.guard = &rules.Guard{
 			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: w.readToJudge, Children: m.ChildIDs, History: departures{history{w}}, Tenures: tenures{w},
+			HasHadArrivals: !auth.IsGuarded(claims, w.sentTo(), w.sentTo()),
 			Departed: func(key lens.Key) (*lens.Record, uint64) {
 				record, left := departed(w.tx.View, key)
 				return record.Public(), left

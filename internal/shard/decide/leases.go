@@ -20,8 +20,8 @@ import (
 // that she has held them. So a space with scopes notes the labels under which each subject downloads: see [rules.Leases].
 
 const (
-	// leaseTime is how far a lease reaches, and leaseMargin how long before its end a download renews it. So a subject costs a write a day.
-	leaseTime, leaseMargin = 25 * time.Hour, time.Hour
+	// leaseTime is how far a lease reaches, and LeaseMargin how long before its end a download renews it. So a subject costs a write a day.
+	leaseTime, LeaseMargin = 25 * time.Hour, time.Hour
 	// maxFormerLeases is how many leases a subject keeps besides those of its latest token.
 	maxFormerLeases = 1024
 	// leaseRow and a subject are the key of its leases among the standings. No subject begins so, since that is not text.
@@ -45,7 +45,7 @@ func DueLeases(v *space.View, subject string, keys []uint64, now time.Time) (enc
 		return nil
 	}
 	leases, _ := findLeases(v, subject)
-	soon := uint64(now.Add(leaseMargin).UnixMilli())
+	soon := uint64(now.Add(LeaseMargin).UnixMilli())
 	if slices.ContainsFunc(keys, func(key uint64) bool { return leases[key].Until < soon }) {
 		for _, key := range keys {
 			encoded = binary.BigEndian.AppendUint64(encoded, key)
