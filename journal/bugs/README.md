@@ -1902,3 +1902,8 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A revert missed damage that had returned before the work which it spoiled](revert-misses-damage-that-returned-first.md)
 - [One row that a trigger would not delete kept other rows in the sink](sink-keeps-other-rows-behind-one-that-a-trigger-holds.md)
 - [Two rows are bad if one gives the other a visit, and keeps one of its photos](upsert-cannot-keep-an-item-whose-parent-it-gives-away.md)
+- [A cut and paste lost a value that the rules hid, with no conflict](cut-and-paste-loses-a-value-that-the-rules-hide.md)
+- [A cut-off ended when its record returned to a space](cut-off-ends-when-a-record-returns.md)
+- [A writer who was cut off from a record could give it a child](cut-off-writer-gives-the-record-a-child.md)
+- [A delete hid a record that had been in another space, with no conflict](delete-hides-a-record-that-was-in-another-space.md)
+- [A right to read the new space let a late edit past the guards](right-to-read-lifts-the-guards.md)

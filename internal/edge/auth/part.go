@@ -60,6 +60,10 @@ func (v partsDelayed) Verify(ctx context.Context, token string) (*Grant, error) 
 // so a leader can tell whether the guards bind an edit that was held, or has followed its record to another space.
 const partClaim = "shapeshift:part"
 
+// pushClaim has the patterns to which such a token may send edits, if there are any others that it may read whole.
+// It stands apart, since release 0.4 lifts the guards if partClaim has another form.
+const pushClaim = "shapeshift:push"
+
 func (p *payload) notePart(claims map[string]any) {
 	all, _ := p.spaces()
 	if len(all.ReadPart)+len(all.WritePart) == 0 || slices.Contains(p.scopes(), AdminScope) {
@@ -72,6 +76,9 @@ func (p *payload) notePart(claims map[string]any) {
 		return append([]any{}, items...)
 	}
 	claims[partClaim] = []any{list(all.Read, all.Write), list(all.ReadPart, all.WritePart)}
+	if len(all.Read) > 0 {
+		claims[pushClaim] = list(all.Write, all.WritePart)
+	}
 }
 
 // MayHoldParts is false of the claims of nearly every token that holds no part. It decodes nothing.
@@ -93,7 +100,9 @@ func IsGuarded(claims map[string]any, sentTo, decidedIn string) bool {
 		return all
 	}
 	g := Grant{Read: patterns(lists[0]), ReadPart: patterns(lists[1])}
-	return g.ReadsPart(decidedIn) || g.ReadsPart(sentTo) && !g.CanRead(decidedIn)
+	pushes, isListed := claims[pushClaim]
+	mayEditAll := g.CanRead(decidedIn) && (!isListed || matchAny(patterns(pushes), decidedIn))
+	return g.ReadsPart(decidedIn) || g.ReadsPart(sentTo) && !mayEditAll
 }
 
 // Suppose returns the grant that a token with some claims would have. It is for explanations, and allows nobody anything.

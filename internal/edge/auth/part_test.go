@@ -41,3 +41,13 @@ func TestWhereTheGuardsBind(t *testing.T) {
 		}
 	}
 }
+
+func TestARightToReadTheNewSpaceLiftsNoGuard(t *testing.T) {
+	spaces := `{"read": ["read", "both"], "write": ["whole"], "write_part": ["part", "both"]}`
+	g := must.Get(auth.Suppose([]byte(`{"spaces": `+spaces+`, "shapeshift:push": ["*"]}`), ""))
+	for decidedIn, want := range map[string]bool{"read": true, "whole": false, "both": false} {
+		if got := auth.IsGuarded(g.Claims.Decode().(map[string]any), "part", decidedIn); got != want {
+			t.Errorf("an edit that has followed its record to %s: got %v", decidedIn, got)
+		}
+	}
+}

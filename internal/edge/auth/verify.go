@@ -182,6 +182,6 @@ func claimsForRules(claims map[string]any, p *payload) value.Raw {
 	return encoded
 }
 
-var aboutToken = []string{"exp", "iat", "nbf", "jti", "spaces", "spaces_read", "spaces_write", "spaces_read_part", "spaces_write_part", partClaim}
+var aboutToken = []string{"exp", "iat", "nbf", "jti", "spaces", "spaces_read", "spaces_write", "spaces_read_part", "spaces_write_part", partClaim, pushClaim}
 
 func invalid(why string) error { return fmt.Errorf("%w: %s", ErrInvalid, why) }

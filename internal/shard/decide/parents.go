@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // checkGuestsParents rejects an edit that has followed its records here, if it would attach one to a record of this space's own.
@@ -14,16 +15,30 @@ func (w *work) checkGuestsParents() *lens.Error {
 	if w.run.Space == w.tx.Name() || w.request.Admin {
 		return nil
 	}
-	for i := range w.edit.Ops {
-		op := &w.edit.Ops[i]
-		for _, link := range w.tx.Translator().BoundAbove(op.Table) {
-			parent := lens.Key{Table: link.Table, ID: op.Text(link.Slot)}
-			if parent.ID != "" && w.isOutOfReach(parent) && w.marks.Record(op.Table, op.ID).Public().Text(link.Slot) != parent.ID {
-				return rejection(lens.RecordMissing, "%s has moved to a space in which %s is another record", w.name(op.Key), w.name(parent))
-			}
+	for parent, by := range w.parentsByID {
+		if w.isOutOfReach(parent) && w.marks.Record(by.child.Table, by.child.ID).Public().Text(by.link) != parent.ID {
+			return rejection(lens.RecordMissing, "%s has moved to a space in which %s is another record", w.name(by.child), w.name(parent))
 		}
 	}
 	return nil
+}
+
+// A linking is an op's write of its record's parent.
+type linking struct {
+	child lens.Key
+	link  schema.Slot
+}
+
+// parentsByID ranges over the parents that the edit writes. It goes by their ids, as the links will, whatever homes it claims for them.
+func (w *work) parentsByID(yield func(lens.Key, linking) bool) {
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		for _, link := range w.tx.Translator().BoundAbove(op.Table) {
+			if id := op.Text(link.Slot); id != "" && !yield(lens.Key{Table: link.Table, ID: id}, linking{op.Key, link.Slot}) {
+				return
+			}
+		}
+	}
 }
 
 // isOutOfReach reports whether the space has a record that is not known to have come from the edit's own.

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -212,6 +213,7 @@ const (
 	refusedTag    = 16 // [Redo.WasRefused], once for each such run
 	inheritedTag  = 1  // [Reply.IsInherited]
 	triedTag      = 2  // [Reply.Tried]
+	parentsTag    = 3  // [Search.Parents], in a [Reply] or a [Survey]
 )
 
 // appendFlag appends an empty later field if a flag is set.
@@ -360,7 +362,12 @@ type Search struct {
 	Births []Birth
 	// Doubted are the records that it writes, if a recovery may have left it on only some of them.
 	Doubted []Target
+	// Parents are the other records that have left, and below which it would put one. They need not be where its own are.
+	Parents []lens.Address
 }
+
+// Sought returns Named, followed by Parents.
+func (s *Search) Sought() []lens.Address { return append(slices.Clip(s.Named), s.Parents...) }
 
 // A Birth is a create of a record. One with no parent stands for its own.
 type Birth struct{ Child, Parent lens.Address }
@@ -385,6 +392,9 @@ func (a *Reply) encode() []byte {
 	if b = appendFlag(b, inheritedTag, a.IsInherited); a.Tried > 0 {
 		b = wire.AppendString(wire.AppendUint(b, triedTag), wire.Freeze(wire.AppendUint(nil, a.Tried)))
 	}
+	if len(a.Search.Parents) > 0 {
+		b = wire.AppendString(wire.AppendUint(b, parentsTag), wire.Freeze(wire.AppendList(nil, a.Search.Parents, wire.AppendAddress)))
+	}
 	return b
 }
 
@@ -399,6 +409,8 @@ func DecodeReply(encoded []byte) (a Reply, _ error) {
 			a.IsInherited = true
 		case triedTag:
 			a.Tried = new(wire.NewReader(field)).Uint()
+		case parentsTag:
+			a.Search.Parents = wire.ReadList(new(wire.NewReader(field)), readAddress)
 		}
 	}
 	return a, r.End()

@@ -244,6 +244,11 @@ func (w *work) search() Search {
 			search.Births = append(search.Births, Birth{absolute(op.Address), absolute(op.Address)})
 		}
 	}
+	for parent := range w.parentsByID {
+		if a := (lens.Address{Key: parent}); !seen[a] && w.seatOf(a).Left != 0 {
+			seen[a], search.Parents = true, append(search.Parents, absolute(a))
+		}
+	}
 	return search
 }
 

@@ -1,10 +1,13 @@
 package decide
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A cursor says how far its writer had read in a space. It covers only what she could read there: no record that was outside her part,
@@ -22,6 +25,9 @@ func (w *work) narrowSight(e *edit) {
 		hadYetToArrive := w.hadYetToArrive(op, op.Key)
 		if !isOnCopy && w.wasOutOfPart(op, op.Key) || hadYetToArrive && op.Kind() == lens.Delete {
 			except(op, lens.Exception{})
+		}
+		for _, slot := range w.takenHidden(op, op.Key) {
+			except(op, lens.Exception{Slot: slot})
 		}
 		for j := range op.Writes {
 			if write := &op.Writes[j]; hadYetToArrive && w.hasStaleBase(op, write) || w.mayHaveBeenHidden(op, write) {
@@ -60,7 +66,45 @@ func (w *work) mayHaveBeenHidden(op *lens.Op, write *lens.Write) bool {
 
 // wasWithheld reports whether a record existed at an op's cursor, and its author could not read it there.
 func (w *work) wasWithheld(op *lens.Op, key lens.Key) bool {
-	return w.wasOutOfPart(op, key) || w.hadYetToArrive(op, key)
+	return w.wasOutOfPart(op, key) || w.hadYetToArrive(op, key) || w.wasApart(op, key) || len(w.takenHidden(op, key)) > 0
+}
+
+// wasApart reports whether a record was in another space than an op's own at its cursor, which then says nothing about its writes.
+func (w *work) wasApart(op *lens.Op, key lens.Key) bool {
+	cursor := op.Seen.Cursor.Position
+	hasMoved := func(key lens.Key) bool { return w.marks.Exists(key) && w.marks.Cells(key).Arrived > cursor }
+	if cursor == 0 || !w.marks.Exists(key) || !hasMoved(key) && !hasMoved(op.Key) {
+		return false
+	}
+	record := w.marks.Record(key.Table, key.ID).Public()
+	own, past := seat.PastOf(w.tx.View, op.Address), seat.PastOf(w.tx.View, lens.Address{Key: key, Home: record.Home})
+	if cmp.Or(own.SpaceAt(cursor), w.tx.Name()) != cmp.Or(past.SpaceAt(cursor), w.tx.Name()) {
+		return true
+	}
+	// It had set out for that space, but only its present stay has a known beginning.
+	setOut := past.Through(cursor).Last()
+	wasWrittenThere := func(position uint64) bool { return setOut < position && position <= cursor }
+	return setOut != 0 && hasMoved(key) && setOut != own.Through(cursor).Last() && !wasWrittenThere(record.CreatedAt()) &&
+		!slices.ContainsFunc(record.Cells, func(c lens.Cell) bool { return wasWrittenThere(c.Position) })
+}
+
+// takenHidden returns the slots in which others have given values to a record that goes with the entry which an op removes, and which
+// the rules hide from its token. Its author may go on to paste the entry elsewhere without them, as if her version lacked them.
+func (w *work) takenHidden(op *lens.Op, key lens.Key) (slots []schema.Slot) {
+	t := w.tx.Translator()
+	if op.Kind() != lens.Delete || !w.isGuarded() || w.guarding.guard == nil || !t.ShowsAsList(w.run.Version, op.Table) ||
+		!w.guarding.guard.Alters(key.Table) || !w.marks.Exists(key) {
+		return nil
+	}
+	record := w.marks.Record(key.Table, key.ID).Public()
+	for i := 0; !record.Deleted() && i < len(record.Cells); i++ {
+		c := &record.Cells[i]
+		if slot := t.Slot(c.Slot); slices.Contains(w.guarding.guard.Hidden, c.Slot) && c.Subject != w.request.Subject && t.IsChosen(c) &&
+			slot != nil && t.FoldField(slot, record.Cells)[slot.Index].Value != nil {
+			slots = append(slots, c.Slot)
+		}
+	}
+	return slots
 }
 
 // hadYetToArrive reports whether a record was in another space at a program's cursor. A device's cursor is that of its copy of the record.

@@ -33,9 +33,11 @@ type LateEdit struct {
 }
 
 func (s *Survey) encode() []byte {
-	return wire.AppendList(wire.AppendUint(nil, s.Work.Microseconds()), s.Late, func(e *LateEdit, b []byte) []byte {
+	b := wire.AppendList(wire.AppendUint(nil, s.Work.Microseconds()), s.Late, func(e *LateEdit, b []byte) []byte {
 		return e.Search.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, e.Writer), e.Seq), e.Next))
 	})
+	parents := wire.AppendList(nil, s.Late, func(e *LateEdit, b []byte) []byte { return wire.AppendList(b, e.Parents, wire.AppendAddress) })
+	return wire.AppendString(wire.AppendUint(b, parentsTag), wire.Freeze(parents))
 }
 
 // DecodeSurvey decodes the answer of [SurveyMethod], and keeps the bytes.
@@ -46,6 +48,14 @@ func DecodeSurvey(encoded []byte) (s Survey, _ error) {
 		e.Writer, e.Seq, e.Next = r.Uint(), r.Uint(), r.Uint()
 		e.Search.read(r)
 	})
+	for later := r; later.More(); {
+		if tag, field := later.Uint(), wire.NewReader(later.Text()); tag == parentsTag {
+			parents := wire.ReadList(&field, func(own *[]lens.Address, r *wire.Reader) { *own = wire.ReadList(r, readAddress) })
+			for i := range min(len(parents), len(s.Late)) {
+				s.Late[i].Parents = parents[i]
+			}
+		}
+	}
 	return s, r.End()
 }
 

@@ -22,6 +22,7 @@ var departedRows = space.NewKind('O', "departed seats")
 const (
 	copyRow      = "c" // an address -> a Traveller
 	departureRow = "d" // the position at which it left, an address -> nothing
+	cutRow       = "x" // an address that has come back -> its [LastCut]
 )
 
 func rowOf(a lens.Address) string { return wire.Freeze(wire.AppendAddress(&a, nil)) }
@@ -142,6 +143,26 @@ func cutOff(tx *lead.Tx, row string) (_ lens.Address, isGone bool) {
 		seat.Put(tx, a.Key, s)
 	}
 	return a, isGone
+}
+
+// LastCut returns where a seat arrived by the last move out of a space, or back to it, that has cut off its writers, or 0.
+// It leaves out the move of the space's present pointer.
+func LastCut(v *space.View, a lens.Address) (arrived uint64) {
+	v.Decode(departedRows, cutRow+rowOf(a), func(r *wire.Reader) { arrived = r.Uint() })
+	return arrived
+}
+
+// keepCut comes before a seat that has come back replaces the space's pointer, which may be all that tells of a cut-off.
+func keepCut(tx *lead.Tx, a lens.Address, back seat.Seat) {
+	pointer := seat.Read(tx.View, a.Key).Of(a.Home)
+	if pointer.Arrived == 0 || pointer.Follows && back.Follows {
+		return
+	}
+	arrived := pointer.Arrived
+	if !back.Follows {
+		arrived = back.Stay
+	}
+	tx.Put(departedRows, cutRow+rowOf(a), wire.Freeze(wire.AppendUint(nil, arrived)))
 }
 
 func addressIn(row string) lens.Address {

@@ -258,6 +258,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			effects = append(effects, lens.Effect{Kind: lens.Put, Op: len(effects), Record: a, Whole: &record.Record, Space: parcel.From})
 			s.Moved, size = true, size+t.putBytes()
 		}
+		keepCut(tx, a, s)
 		seat.Put(tx, a.Key, s)
 		seat.PutPast(tx, a, t.past.Leaving(parcel.From, parcel.Number, t.held))
 		Forget(tx, a)

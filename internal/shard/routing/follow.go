@@ -131,9 +131,9 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	if len(run.Drafts) > 0 {
 		program = decide.ProgramOf(k.Subject, k.Author)
 	}
-	places, err := k.locate(ctx, k.Account, run.Space, subject, program, search.Named)
+	places, err := k.locate(ctx, k.Account, run.Space, subject, program, search.Sought())
 	if err == nil {
-		err = k.askHolders(ctx, program, search.Named, places)
+		err = k.askHolders(ctx, program, search.Named, places[:len(search.Named)])
 	}
 	if err == nil {
 		err = k.followDetours(ctx, run.Space, places)
@@ -151,13 +151,16 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	return decide.Reply{}, nil
 }
 
-// findingOf takes the places of the records that an edit of a space names, in their order.
+// findingOf takes the places of the records that are sought for an edit of a space, in their order.
 func (k *carrier) findingOf(from string, search *decide.Search, places []Place) *finding {
 	spareUnborn(search, places)
 	isForbidden := func(p Place) bool {
 		return p.Space != from && p.IsCutOff && (k.CanWrite == nil || !k.CanWrite(p.Space))
 	}
-	found := &finding{Place: places[0], allowed: !slices.ContainsFunc(places, isForbidden), places: map[lens.Address]Place{}}
+	// A parent that is in another space gains no child.
+	gainsChild := func(p Place) bool { return p.Space == places[0].Space && isForbidden(p) }
+	allowed := !slices.ContainsFunc(places[:len(search.Named)], isForbidden) && !slices.ContainsFunc(places[len(search.Named):], gainsChild)
+	found := &finding{Place: places[0], allowed: allowed, places: map[lens.Address]Place{}}
 	for i, a := range search.Named {
 		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
 		found.isRenumbered = found.isRenumbered || places[i].IsRenumbered

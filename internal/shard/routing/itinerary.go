@@ -130,7 +130,7 @@ func (k *carrier) locateLate(ctx context.Context, from string, late []decide.Lat
 	var addresses []lens.Address
 	placeOf := map[lens.Address]Place{}
 	for _, edit := range late {
-		for _, a := range edit.Named {
+		for _, a := range edit.Sought() {
 			if _, isListed := placeOf[a]; !isListed {
 				addresses, placeOf[a] = append(addresses, a), Place{}
 			}
@@ -150,8 +150,9 @@ func (k *carrier) locateLate(ctx context.Context, from string, late []decide.Lat
 
 // findAmong returns the finding of an edit whose records have been located with others, or nil if one of them has not.
 func (k *carrier) findAmong(from string, search *decide.Search, placeOf map[lens.Address]Place) *finding {
-	places := make([]Place, len(search.Named))
-	for i, a := range search.Named {
+	sought := search.Sought()
+	places := make([]Place, len(sought))
+	for i, a := range sought {
 		if places[i] = placeOf[a]; places[i].Space == "" {
 			return nil
 		}

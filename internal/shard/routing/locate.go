@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -35,14 +36,25 @@ type Place struct {
 	Holders []string `json:",omitempty"`
 	// Detours is the result of [detours], if the seat is not in the space that was asked first.
 	Detours []byte `json:",omitempty"`
+	// LastCut is the [move.LastCut] of the space that has answered.
+	LastCut uint64 `json:",omitempty"`
+	// Skipped are the spaces that the seat has been in since it left the one that was asked first, and that no pointer from there leads to.
+	Skipped []string `json:",omitempty"`
 
-	// leftFirst is the position at which the seat left the space that was asked first, or 0.
-	leftFirst uint64
+	key lens.Key
+	// leftFirst is the position at which the seat left the space that was asked first, or 0. arrivedFirst is where it then arrived.
+	leftFirst, arrivedFirst uint64
 }
 
 // addressOf returns the address of the seat, with its home.
 func (p *Place) addressOf(key lens.Key) lens.Address {
 	return seat.Rebase(lens.Address{Key: key, Home: p.Home}, p.Space, "")
+}
+
+// cutsOff reports whether a space's answer tells of a cut-off that is later than the move by which the seat arrived at a position.
+// Positions rise along a seat's life.
+func (p *Place) cutsOff(arrived uint64) bool {
+	return arrived != 0 && (p.LastCut > arrived || !p.IsHere() && !p.Follows && p.Arrived > arrived)
 }
 
 type seatQuestion struct {
@@ -73,6 +85,9 @@ var readSeats = query.Read[seatQuestion, []Place]{
 				place.Exists = record.Exists() && record.Home == a.Home
 				if place.Exists && q.From != "" && q.From != q.Space {
 					place.Detours = detours(v, a, q.From)
+					if way := seat.PastOf(v, a).Since(q.From); way.HasLoop(q.Space) {
+						place.Skipped = way.Spaces()
+					}
 				}
 				if place.Erased {
 					place.Origin = erase.OriginOf(v, a)
@@ -84,6 +99,9 @@ var readSeats = query.Read[seatQuestion, []Place]{
 				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
 			}
 			place.IsCutOff = !place.IsHere() && (!place.Follows || q.Subject != "" && !decide.HadMet(v, q.Subject, place.Left))
+			if q.From != "" && place.Moved {
+				place.LastCut = move.LastCut(v, a)
+			}
 			place.IsRenumbered = seat.IsConverted(a.Home) && len(seat.Departures(v, a.Key)) > 0
 			places = append(places, place)
 		}
@@ -200,8 +218,14 @@ func (s *lookup) ask(ctx context.Context, origin string, asked []waypoint) ([]Pl
 func (p *pursuit) advance(at waypoint, next Place) {
 	next.IsCutOff, next.IsRenumbered = p.place.IsCutOff || next.IsCutOff, p.place.IsRenumbered || next.IsRenumbered
 	next.Held = append(p.place.Held, next.Held...)
-	if next.leftFirst = p.place.leftFirst; len(p.route) == 0 && !next.IsHere() {
-		next.leftFirst = next.Left
+	next.key, next.leftFirst, next.arrivedFirst = p.address.Key, p.place.leftFirst, p.place.arrivedFirst
+	if len(p.route) == 0 && !next.IsHere() {
+		next.leftFirst, next.arrivedFirst = next.Left, next.Arrived
 	}
-	p.place, p.address, p.route = next, next.addressOf(p.address.Key), append(p.route, at)
+	next.IsCutOff = next.IsCutOff || next.cutsOff(next.arrivedFirst)
+	p.route = append(p.route, at)
+	next.Skipped = slices.DeleteFunc(slices.Clone(next.Skipped), func(name string) bool {
+		return slices.ContainsFunc(p.route, func(w waypoint) bool { return w.space == name })
+	})
+	p.place, p.address = next, next.addressOf(p.address.Key)
 }

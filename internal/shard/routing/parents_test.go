@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 )
 
 func named(verb, collection, id, set string) string {
@@ -150,4 +152,18 @@ func TestARejectedCreateOfAChildLeavesItsIDFreeInTheJobsNewSpace(t *testing.T) {
 	photos := n.field(b, "j", "photos")
 	n.moveJob("j", b, a)
 	n.expect(n.field(a, "j", "photos"), photos)
+}
+
+func TestALateEditGivesNoChildToARecordThatItIsCutOffFrom(t *testing.T) {
+	n, bo := withReading(t)
+	n.moveJob("j", a, b)
+	n.move(routing.Move{From: a, To: b, CutOff: true}, "k")
+	give := func() *pending.Edit { return bo.edit(named("update", "readings", "r", `"job": "k"`)) }
+	before, first, forged := bo.edit(update("j", `"count": 1`)), give(), bo.next()
+	forged.Ops = slices.Clone(first.Ops)
+	forged.Ops[0].Parents = []lens.Parent{{Slot: forged.Ops[0].Writes[0].Slot, Address: lens.Address{Key: n.key("k"), Home: b}}}
+	n.expect(bo.push(before, first, forged), "ok@b forbidden@b forbidden@b")
+	n.expect(n.reading(b), "j s <nil>")
+	bo.CanWrite = func(space string) bool { return space == b }
+	n.expect(bo.push(bo.retry(first.Ops)), "ok@b")
 }

@@ -1,7 +1,9 @@
 package scope_test
 
 import (
+	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -9,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -173,6 +176,44 @@ func TestADeleteHasNotSeenARecordThatHadLeftDevicesByItsTime(t *testing.T) {
 		ana.apply(func(*lens.Op) {}, `delete jobs j`)
 		if got := r.losers("jobs", "j"); !slices.Equal(got, want) {
 			t.Errorf("until %s, the losers are %v", until, got)
+		}
+	}
+}
+
+func TestTheRemovalOfAnEntryHasNotSeenWhatTheRulesHideInIt(t *testing.T) {
+	for _, c := range []struct {
+		role, entry, below string
+		want               []string
+	}{
+		{"fitter", "917", "null", []string{"dispatcher"}}, {"fitter", "null", "917", []string{"dispatcher"}},
+		{"fitter", "null", "null", nil}, {"supervisor", "917", "917", nil},
+	} {
+		r := newRig(t, machine.Config{})
+		r.migrate(`{version: 3, steps: [{add: jobs.parts, type: list, of: {cost: int, seals: {type: list, of: {cost: int}}}}]}`)
+		hide := func(list string) string {
+			return "{collection: " + list + ", fields: [cost], unless: auth.role == 'supervisor'}"
+		}
+		r.publish(strings.Replace(byAssignee, "version: 1", "version: 3", 1) + "hide: [" + hide("jobs.parts") + ", " + hide("jobs.parts.seals") + "]")
+		r.dispatch(`create jobs j {"assignee": "ana"}`)
+		key := func(list, id string) lens.Key {
+			return lens.Key{Table: r.trans.Catalog().Version(3).Table(list).Slot, ID: id}
+		}
+		var named []lens.NamedOp
+		must.Do(t, json.Unmarshal([]byte(`[{"op": "create", "collection": "jobs.parts", "id": "p", "parent": "j", "set": {"cost": `+c.entry+`}},
+			{"op": "create", "collection": "jobs.parts.seals", "id": "s", "parent": "p", "set": {"cost": `+c.below+`}}]`), &named))
+		priced := must.Get(lower.Resolve(r.trans, 3, named))
+		expect(t, "the office's verdict", r.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 3, priced)[0].Reason, "")
+		ana := r.device("ana", map[string]any{"role": c.role})
+		ana.sync()
+		expect(t, "her verdict", ana.edit(3, `delete jobs.parts p`), "")
+		var losers []string
+		r.View(depot, func(v *space.View) {
+			for _, conflict := range v.Conflicts(key("jobs.parts", "p")) {
+				losers = append(losers, conflict.Lost.Subject)
+			}
+		})
+		if !slices.Equal(losers, c.want) {
+			t.Errorf("%+v: the losers are %v", c, losers)
 		}
 	}
 }

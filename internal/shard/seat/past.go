@@ -39,6 +39,22 @@ func (p Past) SpaceAt(position uint64) string {
 	return ""
 }
 
+// Through returns the moves that the seat had made by a position.
+func (p Past) Through(position uint64) Past {
+	if i := slices.IndexFunc(p, func(e exit) bool { return position <= e.position }); i >= 0 {
+		return p[:i]
+	}
+	return p
+}
+
+// Last returns the position at which the last move began, or 0.
+func (p Past) Last() uint64 {
+	if len(p) == 0 {
+		return 0
+	}
+	return p[len(p)-1].position
+}
+
 // LastExit returns the position at which the seat last began to leave a space, or 0.
 func (p Past) LastExit(space string) (position uint64) {
 	for _, e := range p {
@@ -48,6 +64,27 @@ func (p Past) LastExit(space string) (position uint64) {
 	}
 	return position
 }
+
+// Since returns the moves from the last by which the seat left a space. It is all of them if they no longer reach back to that.
+func (p Past) Since(space string) Past {
+	for i, e := range slices.Backward(p) {
+		if e.space == space {
+			return p[i:]
+		}
+	}
+	if len(p) == maxPast {
+		return p
+	}
+	return nil
+}
+
+// Equal reports whether two seats have made the same moves together.
+func (p Past) Equal(other Past) bool {
+	return slices.EqualFunc(p, other, func(a, b exit) bool { return a.space == b.space && a.position == b.position })
+}
+
+// HasLoop reports whether a seat that is now in a space has been in any twice.
+func (p Past) HasLoop(here string) bool { return len(p.Spaces()) < len(p) || p.LastExit(here) != 0 }
 
 // MayHaveLeft is false if the seat is known not to have left a space after a position.
 func (p Past) MayHaveLeft(space string, after uint64) bool {

@@ -1,0 +1,107 @@
+package routing_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+func (n *node) keyIn(collection, id string) lens.Key {
+	return lens.Key{Table: n.Translator().Catalog().Version(1).Table(collection).Slot, ID: id}
+}
+
+// hasConflict reports whether a record has an open one.
+func (n *node) hasConflict(space, collection, id string) (has bool) {
+	n.do(space, func(tx *lead.Tx) { has = len(tx.Conflicts(n.keyIn(collection, id))) > 0 })
+	return has
+}
+
+// getAhead takes a space's log past those of the others.
+func (n *node) getAhead(space string) {
+	office := n.tablet("office", space)
+	for i := range 20 {
+		office.push(office.edit(create(fmt.Sprint(n.writers, "-", i), "")))
+	}
+}
+
+func (n *node) tour(id string, spaces ...string) {
+	for i, to := range spaces[1:] {
+		n.moveJob(id, spaces[i], to)
+	}
+}
+
+func TestADeleteHasNotSeenARecordThatWasInAnotherSpace(t *testing.T) {
+	for name, since := range map[string]func(*node) (end string){
+		"it returns":       func(n *node) string { n.tour("j", b, a); return a },
+		"it returns twice": func(n *node) string { n.tour("j", b, a, c, a); return a },
+		"its parent follows it": func(n *node) string {
+			must.Get(n.Move(n.Context(), routing.Move{From: a, To: b, Record: n.keyIn("sites", "s"), Seen: n.head(a)}, nil))
+			return b
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := withReading(t)
+			n.moveJob("j", a, b)
+			cy := n.tablet("cy", b)
+			n.expect(cy.push(cy.edit(named("update", "readings", "r", `"note": "Leak"`))), "ok")
+			n.getAhead(a)
+			ana := n.tablet("ana", a)
+			e, end := ana.edit(named("delete", "sites", "s", "")), since(n)
+			n.expect(ana.push(e)[:2], "ok")
+			n.expect(n.hasConflict(end, "sites", "s"), true)
+		})
+	}
+}
+
+func TestADeleteHasSeenARecordThatHasMovedOnlySince(t *testing.T) {
+	for _, before := range [][]string{{a}, {a, b, a}} {
+		for _, since := range [][]string{{a, b}, {a, b, a}, {a, b, c, a, c}} {
+			t.Run(fmt.Sprint(before, since), func(t *testing.T) {
+				n, bo := withReading(t)
+				bo.push(bo.edit(named("create", "readings", "other", `"job": "k"`)))
+				n.tour("j", before...)
+				n.tour("k", before...)
+				cy := n.tablet("cy", a)
+				n.expect(cy.push(cy.edit(named("update", "readings", "other", `"job": "j"`)), cy.edit(newPhoto("p", "j"))), "ok ok")
+				n.getAhead(a)
+				ana := n.tablet("ana", a)
+				e := ana.edit(named("delete", "jobs", "j", ""))
+				n.tour("j", since...)
+				n.expect(ana.push(e)[:2], "ok")
+				n.expect(n.hasConflict(since[len(since)-1], "jobs", "j"), false)
+			})
+		}
+	}
+}
+
+func TestAnEntityIsInUseByARecordThatHasMovedIn(t *testing.T) {
+	n := startNode(t)
+	n.evolve(func(c *schema.Catalog) (schema.Entry, bool, error) {
+		const extract = `{version: 2, steps: [{extract: jobs, key: title, into: kinds, reference: kind_id}]}`
+		return migration.Publish(c, must.Get(migration.Parse("2.yaml", []byte(extract))))
+	})
+	office, cy := n.tablet("office", a), n.tablet("cy", b)
+	cy.push(cy.edit(create("j", `"title": "Pump"`)))
+	n.getAhead(a)
+	second := n.Translator().Catalog().Version(2)
+	at2 := func(d *tablet, text string) string {
+		var op lens.NamedOp
+		e := must.Get(d.next(), json.Unmarshal([]byte(text), &op))
+		e.Version = 2
+		must.Get(d.device.Space(a).Save(e, []lens.NamedOp{op}))
+		run := d.run(e)
+		run.Version, run.Fingerprint = 2, second.Fingerprint
+		return codes(d.submit(run))
+	}
+	n.expect(at2(office, named("create", "kinds", "Pump", `"title": "Pump"`)), "ok")
+	ana := n.tablet("ana", a)
+	n.moveJob("j", b, a)
+	n.expect(at2(ana, named("delete", "kinds", "Pump", "")), "record_in_use")
+}
