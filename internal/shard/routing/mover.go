@@ -301,7 +301,8 @@ func (m *Mover) family(shard uint32, tx *lead.Tx, order *moveOrder, key lens.Key
 	if answer.IsOutdated = order.Queued.isStale(tx.View, family); answer.IsOutdated {
 		return nil, nil
 	}
-	return order.Queued.withBirths(tx.View, family), nil
+	family = order.Queued.withBirths(tx.View, family)
+	return family, nil
 }
 
 // carry takes a frozen parcel through the last two steps. If it gives neither a departure nor an obstacle, it has only got further.
