@@ -16,7 +16,7 @@ None of these was built. They were judged on the stories of the bugs.
 
 **The note.** The right base is noted with the step, since claims are derived from the history without a search, and a later write of the same device has the uncorrected value as its base. A node of release 0.4 ignores that part of a note, and drops it at an erasure. It then derives claims from the write as it came, with the logged cell, so no value changes and no gate is needed.
 
-**The cost.** Only a field that has been amended pays. A write to it whose base the field has held, word by word or member by member, reads no history. Any other reads the field's history once, so a backlog of n such writes to one record takes n² steps to decode. It [bypasses the shortcut](bugs/a-backlog-after-an-amendment-stalls-its-space.md).
+**The cost.** Only a field that has been amended pays. A write to it whose base the field has held, word by word or member by member, reads no history. Any other reads the field's history, which [a backlog now does only once](bugs/a-misled-backlog-reads-its-history-for-each-edit.md). It [bypasses the shortcut](bugs/a-backlog-after-an-amendment-stalls-its-space.md).
 
 **What we got wrong at first.** [A law](../model/resolve/corrected_law_test.go) plays each story with the right lens and with an amended one. It found that 10 of 1,000 ended otherwise with no further conflict. An earlier write that had not been corrected vouched for the next one's base, and a late write could not be matched with a state that the repair had replaced.
 An independent reader then found [four wrong guesses](bugs/a-corrected-write-guesses-wrongly.md) at which item is which. The rule is now that a correction makes no guess.

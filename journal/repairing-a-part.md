@@ -95,4 +95,4 @@ We built the rest in "Make a run's repairs before its first edit, and leave thei
 | The first of those: deciding; folding | 8.2; 1.7 | 7.9; 2.1 | 7.4; 2.5 | 7.3; 2.4 |
 
 The first row was the wrong test. With room, the sweep probably ends before most backlogs come, while on a full node it rests, and edits make the repairs. The last row suggests that a tenth of deciding moves to folding, which a storm puts off.
-Full nodes with several replicas, on a quiet machine, would settle it.
+Full nodes with several replicas, on a quiet machine, would settle it. Both were [later put back](a-rollback-under-load.md), among other changes.

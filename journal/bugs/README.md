@@ -1907,3 +1907,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A writer who was cut off from a record could give it a child](cut-off-writer-gives-the-record-a-child.md)
 - [A delete hid a record that had been in another space, with no conflict](delete-hides-a-record-that-was-in-another-space.md)
 - [A right to read the new space let a late edit past the guards](right-to-read-lifts-the-guards.md)
+- [A backlog that a wrong lens misled read its record's history for each edit](a-misled-backlog-reads-its-history-for-each-edit.md)
+- [Shortening a crowd's histories made the leader derive its texts' heads again](a-trimmed-history-drops-a-crowds-heads.md)
+- [A rollback with an amendment overloaded a busy cluster](an-amendment-overloads-a-busy-cluster.md)
+- [Long work on one record did not let other groups go first](long-work-on-one-record-does-not-yield.md)

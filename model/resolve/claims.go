@@ -54,10 +54,12 @@ func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
 	if r.claims.offset == len(r.history) {
 		return r.claims
 	}
-	c := r.claims.scratch()
+	c, steps := r.claims.scratch(), 0
 	for _, raw := range r.entries(r.claims.offset) {
 		if raw.kind() == stepEntry {
 			res.follow(table, c, raw.decode())
+			steps++
+			r.Rest.After(steps)
 		}
 	}
 	c.forgetDecoded()

@@ -288,3 +288,24 @@ func TestARemovalIsToldIfAWrongLensShowedOtherMembersAsTheSameArray(t *testing.T
 		}
 	})
 }
+
+func TestAMisledEditDoesNotReadTheEditsBeforeIt(t *testing.T) {
+	m := newMisreading(`{create: c, fields: {cm: {type: array, of: number}}}`, fmt.Sprintf(metres, ""), values{"cm": []any{100, 200}})
+	const edits, measured = 400, 20
+	for i := range edits {
+		must.Get(m.ana.Edit(2, update("c", "r", values{"m": []any{10, 20, 31 + i}}), false))
+	}
+	m.amend("100.0")
+	allocations := func(edits int) float64 {
+		return testing.AllocsPerRun(edits-1, func() { m.ana.Send(m.ana.Unsent(), "") })
+	}
+	early := allocations(measured)
+	allocations(edits - 2*measured)
+	if late := allocations(measured); late > 2*early {
+		t.Errorf("an early edit makes %v allocations, and a late one %v", early, late)
+	}
+	m.ana.Sync()
+	if doc, _ := m.Public.Get(1, "c", "r"); story.Show(doc["cm"]) != "[100,200,43000]" || len(m.conflicts()) > 0 {
+		t.Errorf("the depths are %v, with %d conflicts", doc["cm"], len(m.conflicts()))
+	}
+}

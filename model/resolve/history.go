@@ -46,7 +46,7 @@ type entry struct {
 func (r *Record) append(e *entry) {
 	start := len(r.history)
 	if room := e.leastBytes(); cap(r.history)-start < room { // append alone would copy a long history five times over
-		r.history = slices.Grow(r.history, room+start/2+start/4)
+		r.history = wire.AppendLong(make([]byte, 0, 2*room+start+start/2+start/4), r.history)
 	}
 	b := append(r.history, 0, 0, 0, 0, byte(e.kind))
 	if e.kind == shedEntry {

@@ -18,6 +18,21 @@ import (
 type Record struct {
 	lens.Record
 	ledger
+	// Rest is for a record whose history may be long.
+	Rest Rest
+}
+
+// A Rest is called now and then during long work, so that other work can go first. It may be nil.
+type Rest func()
+
+// restedSteps is how many steps are taken between two rests.
+const restedSteps = 64
+
+// After rests if one is due after so many steps.
+func (rest Rest) After(steps int) {
+	if rest != nil && steps%restedSteps == restedSteps-1 {
+		rest()
+	}
 }
 
 // A ledger is what only the server knows of a record.
@@ -35,6 +50,7 @@ type ledger struct {
 
 	claims *claims       // nil until they are needed
 	index  *historyIndex // likewise
+	pasts  []fieldPast   // those that were last needed
 }
 
 const (
@@ -54,7 +70,7 @@ func Open(record lens.Record, stored string) (*Record, error) {
 func (r *Record) Reopen(stored string, room []byte) error {
 	err := r.open(stored)
 	if room != nil {
-		r.history = append(room[:0], r.history...)
+		r.history = wire.AppendLong(room[:0], r.history)
 	}
 	return err
 }
@@ -109,7 +125,7 @@ func (r *Record) encodeLedger(arena *wire.Arena) string {
 	for _, n := range [...]uint64{ledgerFormat, uint64(r.originals), r.last, r.sound, uint64(r.unchecked)} {
 		b = wire.AppendUint(b, n)
 	}
-	return wire.Freeze(append(wire.AppendString(b, r.checkpoint), r.history...))
+	return wire.Freeze(wire.AppendLong(wire.AppendString(b, r.checkpoint), r.history))
 }
 
 // Public returns the part of a record that devices get, or nil if the record is nil or missing.

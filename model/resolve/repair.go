@@ -166,6 +166,8 @@ type Repair struct {
 	// IsIdle says that the ledger has not changed either, and has no checkpoint that a former lens may have made.
 	// The record may then take more ops as it is, so the repair need not be logged.
 	IsIdle bool
+	// Replayed has the slots of the only fields whose cells or claims can have changed. It is nil if any may have.
+	Replayed []schema.Slot
 }
 
 // Conflicts ranges over the conflicts that the repair logs, with their records.
@@ -201,7 +203,9 @@ func (r *Repair) date(position uint64, before []lens.Conflict) {
 // It changes no record. Settled conflicts stay settled, except in amended fields if their digests change. Overwrites are found anew, and work that now stands under a delete
 // gains its conflict. position is where the repair is to be logged, and find gives the records above this one.
 func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(lens.Key) *Record) Repair {
-	fresh, isSplit := res.repaired(key, r, res.amendedPart(key.Table, r))
+	amended := res.amendedPart(key.Table, r)
+	fresh, isSplit := res.repaired(key, r, amended)
+	keepsOthers := isSplit && (fresh.checkpoint != "" || r.checkpoint == "") // a checkpoint may have claims that the history does not
 	note := res.packRepaired(key.Table, fresh)
 	replayed := sync.OnceValue(r.steps)
 	effects := []lens.Effect{{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}}
@@ -212,7 +216,9 @@ func (res *Resolver) Repair(key lens.Key, r *Record, position uint64, find func(
 		}
 	}
 	repair := Repair{Effects: effects, Note: note}
-	repair.date(position, r.Conflicts)
+	if repair.date(position, r.Conflicts); keepsOthers {
+		repair.Replayed = amended.slots
+	}
 	repair.Visible = len(effects) > 1 || !res.showsAlike(key.Table, fresh, r)
 	repair.IsIdle = isSplit && !repair.Visible && r.checkpoint == "" && slices.Equal(fresh.rawSteps(), r.rawSteps())
 	return repair
@@ -276,9 +282,9 @@ func (res *Resolver) repaired(key lens.Key, r *Record, amended *part) (fresh *Re
 	return fresh, isSplit
 }
 
-// packRepaired is [Resolver.Pack], but leaves it to the next fold to move on a checkpoint that has outlasted the repair.
+// packRepaired is [Resolver.Pack], but leaves the checkpoint to the next fold, unless the repair has derived the claims of every field.
 func (res *Resolver) packRepaired(table schema.Slot, r *Record) string {
-	if r.checkpoint == "" {
+	if r.claims != nil {
 		return res.Pack(table, r)
 	}
 	res.prune(table, r)

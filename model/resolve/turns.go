@@ -202,7 +202,7 @@ func (s *step) play(f *compiledField, r *turns, trial *claims, last *lens.Write)
 // turnsAt returns the entries of the history that wrote to a field. It also returns a new step, with no claims, for each of them
 // and then for this step's op.
 func (s *step) turnsAt(f *compiledField) (entries []*entry, steps []*step) {
-	entries = s.record.writesTo(f)
+	entries = s.record.writesTo(f, 0)
 	for _, e := range entries {
 		steps = append(steps, s.stepOf(s.key, nil, e))
 	}

@@ -153,6 +153,16 @@ func (f *Change) EachResult(visit func(*Result)) error {
 	return err
 }
 
+// MayDepart reports whether the change is the server's own, and begins by taking a record out of its space. It decodes no record.
+func (f *Change) MayDepart() bool {
+	var r resultReader
+	if !f.IsOwn() || f.Results.Size == 0 || r.open(f.Results, nil) != nil {
+		return false
+	}
+	_ = r.Text() // the code
+	return f.Edits.Count > 1 || r.Count() > 0 && lens.EffectKind(readKind(&r.Reader)) == lens.Drop
+}
+
 // ShortChange stands for a [Change] that skips no position, and whose space, epoch, revision, writer and version are those of
 // an earlier one on the same connection. Both ends keep these for the last [RememberedChanges] that were sent whole, in a ring.
 type ShortChange struct {

@@ -20,6 +20,10 @@ type Result struct {
 
 // A ResultWriter collects the results of a change, in order of index. Its zero value is empty.
 type ResultWriter struct {
+	// NewRest, unless it is nil, is asked for each change whose results other goroutines pack. Those call its function
+	// between the pieces of a long result, so that other work can go first.
+	NewRest func() (rest func())
+
 	b    []byte
 	next int
 	// stream is nil until the results are long.
@@ -34,7 +38,7 @@ func (w *ResultWriter) Add(result *Result) {
 	w.b = AppendList(AppendString(AppendUint(w.b, result.Index-w.next), result.Code), result.Effects, AppendEffect)
 	if w.next = result.Index + 1; len(w.b) >= streamedBytes {
 		if w.stream == nil {
-			w.stream = newPackStream()
+			w.stream = newPackStream(w.NewRest)
 		}
 		w.stream.extend(w.b)
 	}
@@ -98,7 +102,7 @@ type Packing struct {
 func (w *ResultWriter) TakeSoon() Packing {
 	taken, done := *w, make(chan Packed, 1)
 	packing := Packing{w.Len(), done}
-	*w = ResultWriter{}
+	*w = ResultWriter{NewRest: w.NewRest}
 	go func() {
 		done <- taken.Take()
 		if cap(taken.b) <= maxLongResultBytes {

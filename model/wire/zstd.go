@@ -24,6 +24,35 @@ type Packer struct {
 	IsQuick bool
 	// Arena, which may be nil, has the packed bytes.
 	Arena *Arena
+	// Rest, unless it is nil, is called between the pieces of long data, so that other work can go first.
+	Rest func()
+}
+
+// pieceBytes is how much is packed between two rests, in about a millisecond. A [Packer] takes none for less than longBytes.
+const pieceBytes, longBytes = 128 << 10, 1 << 20
+
+// writePieces gives data to an encoder, whose Close reports any error. rest may be nil.
+func writePieces(encoder *zstd.Encoder, data []byte, rest func()) {
+	for ; rest != nil && len(data) > pieceBytes; data = data[pieceBytes:] {
+		_, _ = encoder.Write(data[:pieceBytes])
+		rest()
+	}
+	_, _ = encoder.Write(data)
+}
+
+// encode returns data packed, or else as it is.
+func (p Packer) encode(encoder *zstd.Encoder, data []byte) []byte {
+	room := p.Arena.Room(len(data) * 9 / 16)
+	if p.Rest == nil || len(data) < longBytes {
+		return encoder.EncodeAll(data, room)
+	}
+	out := bytes.NewBuffer(room)
+	encoder.Reset(out)
+	defer encoder.Reset(nil) // or its pool would keep the bytes
+	if writePieces(encoder, data, p.Rest); encoder.Close() != nil {
+		return data
+	}
+	return out.Bytes()
 }
 
 // Pack compresses data, unless that would not make it smaller.
@@ -35,7 +64,7 @@ func (p Packer) Pack(data string) Packed {
 	if len(data) >= minPackBytes {
 		encoder := encoders.Get().(*zstd.Encoder)
 		defer encoders.Put(encoder)
-		if packed := encoder.EncodeAll(bytesOf(data), p.Arena.Room(len(data)*9/16)); len(packed) < len(data) {
+		if packed := p.encode(encoder, bytesOf(data)); len(packed) < len(data) {
 			return Packed{Codec: Zstd, Size: len(data), Data: Freeze(packed)}
 		}
 	}
@@ -51,12 +80,16 @@ type packStream struct {
 	out     bytes.Buffer
 	size    int           // of the blocks so far
 	packed  chan struct{} // is closed once those are packed
+	rest    func()        // see [ResultWriter.NewRest]
 }
 
 var packStreams = sync.Pool{New: func() any { return &packStream{encoder: newEncoder(zstd.SpeedDefault)} }}
 
-func newPackStream() *packStream {
+func newPackStream(newRest func() func()) *packStream {
 	s := packStreams.Get().(*packStream)
+	if s.rest = nil; newRest != nil {
+		s.rest = newRest()
+	}
 	s.out.Reset()
 	s.encoder.Reset(&s.out)
 	s.size, s.packed = 0, make(chan struct{})
@@ -75,7 +108,7 @@ func (s *packStream) extend(data []byte) {
 	go func() {
 		defer close(packed)
 		<-earlier
-		_, _ = s.encoder.Write(block) // Close reports any error again
+		writePieces(s.encoder, block, s.rest)
 		_ = s.encoder.Flush()
 	}()
 }

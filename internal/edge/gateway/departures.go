@@ -114,7 +114,7 @@ func (c *conn) nextDeparture(frames string) (d departure, start, end int, ok boo
 			break
 		} else if !wire.IsChange(frame) {
 			continue
-		} else if _, err = wire.DecodeChange(frame, &change); err != nil || !change.IsOwn() {
+		} else if _, err = wire.DecodeChange(frame, &change); err != nil || !change.MayDepart() {
 			continue
 		}
 		_ = change.EachResult(func(result *wire.Result) { // the device reports any that are malformed
@@ -176,7 +176,7 @@ func changesAfter(changes string, cursor uint64) string {
 // mayOvertakeArrival reports whether a live frame is a departure for a followed space. Even if that feed seems level, this node may
 // have yet to hear of the arrival, and only a pull can tell. The caller holds c.mu.
 func (c *conn) mayOvertakeArrival(u feed.Update) bool {
-	if !u.IsOwn {
+	if !u.MayDepart {
 		return false
 	}
 	_, _, _, ok := c.nextDeparture(u.Frame)

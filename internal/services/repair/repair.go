@@ -35,12 +35,13 @@ const (
 	stepRecords = 64
 	// stint is how long a sweep works between two rests, which it takes only if the node is short of CPU.
 	stint = 10 * time.Millisecond
+	// maxRest bounds a rest, during which the sweep may hold a snapshot.
+	maxRest = 2 * time.Second
 	// shardsAtOnce is how many shards a node sweeps at a time.
 	shardsAtOnce = 2
 )
 
 var (
-	sweptRow = space.NewKind('k', "the last amendment that a space was swept for")
 	// isSwept asks whether every space of a shard has been swept for the amendments up to a revision.
 	isSwept   = lead.Method[uint64, bool]{Name: "repaired"}
 	errFrozen = errors.New("a record that needs a repair is being moved")
@@ -127,20 +128,18 @@ func (s *Sweeper) sweepShard(ctx context.Context, shard uint32) error {
 	var names []string
 	err = s.leader.Replica(shard).Read(func(r *space.Reader) error {
 		for name := range r.Spaces("") {
-			var swept uint64
-			v := r.Space(name)
-			v.Decode(sweptRow, "", func(r *wire.Reader) { swept = r.Uint() })
-			if swept < due.amendment || decide.NeedsMark(v) { // release 0.4 swept without marking
+			if v := r.Space(name); v.SweptFor() < due.amendment || decide.NeedsMark(v) { // release 0.4 swept without marking
 				names = append(names, name)
 			}
 		}
 		return nil
 	})
+	pace := &pacer{slowdown: s.slowdown}
 	for _, name := range names {
 		if !s.leader.Leads(shard) {
 			return nil
 		}
-		if failure := s.sweepSpace(ctx, shard, name, due.amendment); !errors.Is(failure, space.ErrMoved) {
+		if failure := s.sweepSpace(ctx, shard, name, due.amendment, pace); !errors.Is(failure, space.ErrMoved) {
 			err = cmp.Or(err, failure) // one space's trouble must not hold up the others
 		}
 		if ctx.Err() != nil {
@@ -154,13 +153,19 @@ func (s *Sweeper) sweepShard(ctx context.Context, shard uint32) error {
 }
 
 // sweepSpace finds the records in a snapshot, while the space goes on taking edits, and looks again at each in the transaction that repairs it.
-func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, amendment uint64) error {
+func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, amendment uint64, pace *pacer) error {
 	var keys []lens.Key
 	err := s.leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
 		v, resolver := r.Space(name), r.Facts().Resolver
-		pace := pacer{slowdown: s.slowdown, since: time.Now()}
-		for _, k := range v.MayNeedRepair(resolver, func() { pace.rest(ctx) }) {
+		rest := func() {
+			pace.end()
 			pace.rest(ctx)
+			pace.begin()
+		}
+		pace.begin()
+		defer pace.end()
+		for _, k := range v.MayNeedRepair(resolver, rest) {
+			rest()
 			if record := v.Whole(k); resolver.NeedsRepair(k.Table, record) && resolver.Repair(k, record, v.Head()+1, v.Whole).Visible {
 				keys = append(keys, k)
 			}
@@ -172,7 +177,10 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 	}
 	var undone error
 	for some := range slices.Chunk(keys, stepRecords) {
+		pace.rest(ctx)
 		err := s.leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+			pace.begin()
+			defer pace.end()
 			undone = cmp.Or(undone, repairAll(tx, some))
 			return nil
 		})
@@ -187,7 +195,7 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 		if decide.NeedsMark(tx.View) {
 			tx.Append(new(wire.OwnChange()))
 		}
-		tx.Put(sweptRow, "", wire.Freeze(wire.AppendUint(nil, amendment)))
+		tx.NoteSweep(amendment)
 		return nil
 	})
 }
@@ -196,13 +204,18 @@ func (s *Sweeper) sweepSpace(ctx context.Context, shard uint32, name string, ame
 type pacer struct {
 	slowdown func() float64
 	yielder  pause.Yielder
-	since    time.Time // the end of the last rest
+	worked   time.Duration   // since the last rest
+	watch    pause.Stopwatch // of the present piece of work
 }
 
+func (p *pacer) begin() { p.watch = pause.StartStopwatch() }
+func (p *pacer) end()   { p.worked += p.watch.Work(0) }
+
+// rest comes between two pieces of work. It is in proportion to those, since one may take many stints, as to read a long tail does.
 func (p *pacer) rest(ctx context.Context) {
-	if p.yielder.Yield(); time.Since(p.since) >= stint {
-		pause.For(ctx, time.Duration(float64(stint)*(p.slowdown()-1)))
-		p.since = time.Now()
+	if p.yielder.Yield(); p.worked >= stint {
+		pause.For(ctx, min(time.Duration(float64(p.worked)*(p.slowdown()-1)), maxRest))
+		p.worked = 0
 	}
 }
 

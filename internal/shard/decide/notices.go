@@ -5,7 +5,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/resolve"
 )
 
 // noteLosers keeps the notices of the edit that has just been logged, and notes where it has opened conflicts on records that have moved.
@@ -58,24 +57,6 @@ func (w *work) tellLosers() {
 				w.hasNotices = notice.Send(w.tx, lens.Address{Key: key, Home: owner.Home}, c.Notice(false)) || w.hasNotices
 			}
 		}
-	}
-}
-
-// repairRecord repairs a record after an amendment, if it needs that, and notes whether that has queued notices.
-func (w *work) repairRecord(key lens.Key) {
-	if !w.marks.MayNeedRepair(key) {
-		return
-	}
-	find := func(key lens.Key) *resolve.Record { return w.marks.Record(key.Table, key.ID) }
-	record := find(key)
-	if !w.resolver.NeedsRepair(key.Table, record) {
-		return
-	}
-	if repair := w.resolver.Repair(key, record, w.position(), find); !repair.IsIdle {
-		w.flush()
-		w.tx.AppendRepair(&repair)
-		w.hasNotices = notice.OfRepair(w.tx, &repair) || w.hasNotices
-		w.marks.CatchUp()
 	}
 }
 

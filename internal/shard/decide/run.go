@@ -2,6 +2,7 @@ package decide
 
 import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -35,6 +36,8 @@ type work struct {
 	// conflicted has the moved records on which the work has opened conflicts, each with the position of the first.
 	conflicted map[lens.Key]uint64
 	hasNotices bool // for other spaces
+	// repairedBytes is the size of the ledgers that its repairs have logged.
+	repairedBytes int
 	// ahead says how the marks' present forecasts, if there are any, are resolved.
 	ahead  foresight
 	sequel *track
@@ -180,6 +183,7 @@ func (w *work) beginRun(bodies wire.Edits) bool {
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
 	w.log.begin(run, "")
+	w.repairAhead()
 	w.foresight = w.chooseForesight()
 	return true
 }
@@ -300,7 +304,10 @@ type stretch struct {
 	notes    space.Notes
 }
 
-func (s *stretch) begin(run *Run, via string) { s.run, s.via = run, via }
+func (s *stretch) begin(run *Run, via string) { s.run, s.via, s.results.NewRest = run, via, newRest }
+
+// newRest is for the packing of long results, which can take several times as long as deciding them did.
+func newRest() func() { return new(pause.Yielder).Yield }
 
 // position returns that of the next edit.
 func (w *work) position() uint64 { return w.tx.Head() + uint64(w.log.count) + 1 }

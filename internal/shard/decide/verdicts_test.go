@@ -193,12 +193,14 @@ func TestARetryCountsOnce(t *testing.T) {
 	r.expect(r.field("j", "count"), "15")
 }
 
-func TestARecordIsRepairedBeforeAnEditToItsAmendedField(t *testing.T) {
+func splitAt(separator string) migration.File {
+	return must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, separator)))
+}
+
+// racedUnderAWrongLens returns a shard whose lens has been amended, and which has not been swept.
+func racedUnderAWrongLens(t *testing.T) *rig {
 	r := newRig(t, quota.Default)
-	second := func(separator string) migration.File {
-		return must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, separator)))
-	}
-	r.evolve(migration.Publish(r.t.Catalog(), second("; ")))
+	r.evolve(migration.Publish(r.t.Catalog(), splitAt("; ")))
 	ana := r.tablet("ana")
 	ana.push(ana.edit(create("j", `"address": "12 Elm, Dover"`)))
 	bo, cy := r.tablet("bo"), r.tablet("cy")
@@ -206,8 +208,13 @@ func TestARecordIsRepairedBeforeAnEditToItsAmendedField(t *testing.T) {
 	cy.push(cy.edit(update("j", `"address": "14 Elm, Dover"`)))
 	r.expect([]any{r.field("j", "address"), r.conflicts("j")}, []any{"14 Elm, Dover", 1})
 	r.Fold(crew)
-	r.evolve(migration.Amend(r.t.Catalog(), second(", ")))
-	cy = r.tablet("cy")
+	r.evolve(migration.Amend(r.t.Catalog(), splitAt(", ")))
+	return r
+}
+
+func TestARecordIsRepairedBeforeAnEditToItsAmendedField(t *testing.T) {
+	r := racedUnderAWrongLens(t)
+	cy := r.tablet("cy")
 	r.expect(cy.push(cy.edit(update("j", `"title": "a"`)), cy.edit(update("j", `"address": "15 Elm, Dover"`))), "4 6")
 	r.expect([]any{r.field("j", "address"), r.conflicts("j")}, []any{"15 Elm, Hull", 0})
 }

@@ -102,7 +102,7 @@ func TestSubscribersHearOfTheHeadAndThenOfEachChangeToTheirSpace(t *testing.T) {
 	}
 	second, _ := subscribe(hub, crew)
 	leader.apply("north:depot")
-	want := feed.Update{Head: 14, Frame: leader.apply(crew), Previous: 12, Revision: 3, IsOwn: true}
+	want := feed.Update{Head: 14, Frame: leader.apply(crew), Previous: 12, Revision: 3}
 	for _, in := range []inbox{first, second} {
 		if u := in.await(t, 11); u != want {
 			t.Fatalf("got %+v, want %+v", u, want)

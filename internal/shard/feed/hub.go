@@ -27,8 +27,8 @@ type Update struct {
 	Frame    string
 	Previous uint64
 	Revision uint64
-	// IsOwn says that the change is the server's own, and no device's.
-	IsOwn bool
+	// MayDepart is that of the change, so that each subscriber need not unpack it.
+	MayDepart bool
 }
 
 // Continues reports whether the update has the change that comes next after a cursor.
@@ -272,7 +272,7 @@ func (h *Hub) publishChange(frame string) bool {
 	var change wire.Change
 	_, err := wire.DecodeChange(frame, &change)
 	if err == nil {
-		h.publish(change.Space, Update{change.Last(), frame, change.Previous(), change.Revision, change.IsOwn()})
+		h.publish(change.Space, Update{change.Last(), frame, change.Previous(), change.Revision, change.MayDepart()})
 	}
 	return err == nil
 }

@@ -9,6 +9,19 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
+var sweptRow = NewKind('k', "the last amendment that a space was swept for")
+
+// SweptFor returns the revision of the last amendment for which all of the space's records have been looked at, or 0.
+func (v *View) SweptFor() (amendment uint64) {
+	v.Decode(sweptRow, "", func(r *wire.Reader) { amendment = r.Uint() })
+	return amendment
+}
+
+// NoteSweep sets [View.SweptFor].
+func (tx *Tx) NoteSweep(amendment uint64) {
+	tx.Put(sweptRow, "", wire.Freeze(wire.AppendUint(nil, amendment)))
+}
+
 // MayNeedRepair returns, in order, some keys among which are those of all records that need a repair after an amendment. It decodes no record
 // and reads no conflict. It calls rest between pages.
 func (v *View) MayNeedRepair(resolver *resolve.Resolver, rest func()) (keys []lens.Key) {

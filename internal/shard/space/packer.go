@@ -35,7 +35,7 @@ type packer struct {
 	maxBytes  int   // of a rewrite
 	yield     func(*Rewrite) bool
 	next      *Rewrite
-	core      pause.Yielder
+	rest      func() // lets other work go first
 
 	// These are in hand, from one page or from several neighbours.
 	after, through lens.Key
@@ -57,6 +57,7 @@ type packer struct {
 
 func newPacker(v *View, t *tail, maxBytes int, yield func(*Rewrite) bool) *packer {
 	p := &packer{view: v, tail: t, target: cmp.Or(v.replica.PageBytes, pageBytes), maxBytes: maxBytes, yield: yield, arena: wire.NewArena()}
+	p.rest = new(pause.Yielder).Yield
 	p.next = &Rewrite{from: v.layout.version, to: randomNumber(), sizes: v.layout.Sizes, isRevision: t == nil}
 	if t != nil {
 		p.asOf, p.next.asOf = t.through, t.through
@@ -110,7 +111,7 @@ func (p *packer) liftConflicts(page *Page) []encodedConflict {
 
 // appendRecord encodes a record, unless it is missing, and takes its conflicts in hand.
 func (p *packer) appendRecord(records []storedRecord, k lens.Key, whole *resolve.Record) []storedRecord {
-	if p.core.Yield(); !whole.Exists() {
+	if p.rest(); !whole.Exists() {
 		return records
 	}
 	ledger := p.view.facts.Resolver.PackIn(p.arena, k.Table, whole)
@@ -228,9 +229,9 @@ func (p *packer) writePage(through lens.Key, records []storedRecord) {
 	}
 	ledgers := p.arena.Room(ledgerBytes + 3*len(records))
 	for i := range records {
-		ledgers = wire.AppendString(ledgers, records[i].ledger)
+		ledgers = wire.AppendLong(wire.AppendUint(ledgers, len(records[i].ledger)), records[i].ledger)
 	}
-	packed := wire.Packer{IsQuick: true, Arena: p.arena}.Pack(wire.Freeze(ledgers))
+	packed := wire.Packer{IsQuick: true, Arena: p.arena, Rest: p.rest}.Pack(wire.Freeze(ledgers))
 	p.write(command.Row{Key: rowOf(ledgerRows, through), Value: wire.Freeze(packed.Append(nil))})
 	s.LedgerBytes += uint64(len(ledgers))
 }

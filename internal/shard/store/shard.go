@@ -259,6 +259,8 @@ func (s *Shard) Join(j *command.Join) (whole []byte, _ error) {
 		data, ok := strings.CutPrefix(stored, Number(j.Attempt))
 		if !ok {
 			return nil, rows.Close()
+		} else if i == 0 { // no part is longer
+			whole = make([]byte, 0, len(data)*int(j.Count))
 		}
 		whole = append(whole, data...)
 	}

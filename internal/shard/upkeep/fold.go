@@ -111,7 +111,7 @@ func install(
 					then(tx)
 				}
 				if installed && rewrite.Shortens {
-					marks.KeepOnlyTail(tx)
+					marks.OutlastTrim(tx)
 				}
 				return nil
 			})

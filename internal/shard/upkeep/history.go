@@ -28,11 +28,19 @@ const (
 // ExpireHistories has the records that a space has folded forget their ops through a position, except some that are spared.
 // The node must lead the shard.
 func (u *Upkeep) ExpireHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, spared ...lens.Key) error {
-	return u.dropHistories(ctx, leader, shard, name, through, (*resolve.Resolver).Expire, spared...)
+	return u.dropHistories(ctx, leader, shard, name, through, dropper{(*resolve.Resolver).Expire, marks.KeepOnlyTail}, spared...)
 }
 
-// dropper is [resolve.Resolver.Expire] or [resolve.Resolver.Trim].
-type dropper func(*resolve.Resolver, schema.Slot, *resolve.Record, uint64) bool
+// TrimHistories is [Upkeep.ExpireHistories] for ops that are still within the retention: see [resolve.Resolver.Trim].
+func (u *Upkeep) TrimHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64) error {
+	return u.dropHistories(ctx, leader, shard, name, through, dropper{(*resolve.Resolver).Trim, marks.OutlastTrim})
+}
+
+// A dropper is a way to drop ops from a record's history, with what the leader must then forget.
+type dropper struct {
+	ops   func(*resolve.Resolver, schema.Slot, *resolve.Record, uint64) bool
+	memos func(*lead.Tx)
+}
 
 func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, drop dropper, spared ...lens.Key) error {
 	err := leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
@@ -45,12 +53,12 @@ func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard u
 	d := dropping{isSpared: lens.SetOf(spared)}
 	rewrites := func(v *space.View) iter.Seq[*space.Rewrite] {
 		return d.each(v.Revise(u.config.RewriteBytes, d.reviser(v, func(table schema.Slot, r *resolve.Record) bool {
-			return drop(v.Facts().Resolver, table, r, through)
+			return drop.ops(v.Facts().Resolver, table, r, through)
 		})))
 	}
 	return install(ctx, leader, shard, name, rewrites, func(tx *lead.Tx) {
 		d.note(tx)
-		marks.KeepOnlyTail(tx)
+		drop.memos(tx)
 	})
 }
 
@@ -112,7 +120,7 @@ func (u *Upkeep) shortenHistories(ctx context.Context, leader *lead.Leader, shar
 		if err != nil || !isDue || last.Through+1 >= l.Folded {
 			return err
 		}
-		if err := u.dropHistories(ctx, leader, shard, name, last.Through+(l.Folded-last.Through)/2, (*resolve.Resolver).Trim); err != nil {
+		if err := u.TrimHistories(ctx, leader, shard, name, last.Through+(l.Folded-last.Through)/2); err != nil {
 			return err
 		}
 	}

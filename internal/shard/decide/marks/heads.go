@@ -55,6 +55,9 @@ func (s *Space) head(name fieldOf) *head {
 	return h
 }
 
+// Derived returns how many heads the marks have derived from their records, which is the costly way to get one.
+func (s *Space) Derived() int { return s.derived }
+
 // A lag is what a head has yet to take in.
 type lag struct {
 	key   lens.Key
@@ -93,6 +96,7 @@ func (s *Space) laggingHead(name fieldOf) (*head, lag) {
 		if !areOrdinary {
 			s.installUpsets(&l)
 		}
+		s.derived++
 		h.steps, h.sharesRecord = h.steps+l.record.LedgerBytes()/ledgerBytesPerStep, true
 	}
 	h.through, h.lastUse = s.last, s.last
