@@ -101,3 +101,5 @@ In the overloaded runs, the ack of a live edit had a p99 of 18 to 72 s, and we h
 The typical return of those national runs took 5 and 100 s. In the migration's run the generators were 85 s late, which is all of its p99 of 86 s. Only in the rollback did many others wait as long, while repairs filled the nodes.
 
 **Live edits still wait for seconds on a full node.** Its goroutines show 370 to 570 rounds in line at the leader's turnstile, in their order of arrival, while backlogs go on taking their share. To hold backlogs back while that line is long was not tried. It would slow returns, and an overload of live edits turns into backlogs, which are then the cheapest work.
+
+At a small size it barely shows. On a busy machine, three nodes that shared a core had an ack p99 of 268 ms beside backlogs that overloaded them, and 47 ms without. With five times the live edits they had 1.7 s, but 1.3 s with no backlogs at all.
