@@ -73,7 +73,16 @@ The earlier simulation's hosts never stole over half, so that exception lets not
 
 ## The sweep
 
-**It still fails.** These are single runs, three side by side on a machine of 32 cores, against the floor of 6,333 verdicts a second from [an earlier run](overload-and-attacks-again.md#the-sweep) that had a machine to itself. So they are no fair pairs with that.
+    go run ./lab/bench/node -cores 1 -pin 0 -capacity 12666 -loads 4,8+kill sweep
+
+**With a quiet machine to itself, it passes at those two loads.** The capacity, and so the floor of 6,333 verdicts a second, are those of [the earlier run](overload-and-attacks-again.md#the-sweep). Each figure is from one run, on another machine of the same kind, and the other four loads were not played. No run had a violation.
+
+| Load | Before: worst 10 s; changes of leader | After |
+|---|---|---|
+| 4 times | 9,597; **7** | 9,300; 0 |
+| 8 times, with a kill | **5,725** | 10,002 |
+
+**It fails if the nodes' core is slower.** We first ran three sweeps side by side, against the same floor, without measuring their capacity there.
 
 | Load | A first form of these changes: worst 10 s; handovers for load | With all of them, and [fewer handshakes](bugs/tests-of-the-link-feed-an-overload.md) |
 |---|---|---|
@@ -84,7 +93,7 @@ The earlier simulation's hosts never stole over half, so that exception lets not
 
 The second machine's cores waited five times as long for their host.
 
-**The dip is at the start.** Each of the 6,000 devices sends four pushes of one edit before it has any verdict. Those 24,000 took about 14 s, or 580 µs each, which is what a live edit costs anywhere. Only later pushes have many edits, and the sweep's capacity is measured with those. With a generator that was late, the same nodes decided 20,000 a second from the start.
+**The dip is at the start.** Each of the 6,000 devices sends four pushes of one edit before it has any verdict. Those 24,000 took about 4 s on the quiet machine, and 14 s side by side, which is 580 µs each. Only later pushes have many edits, and the sweep's capacity is measured with those. With a generator that was late, the same nodes decided 20,000 a second from the start.
 
 The first thing to try is for a client to hold its second push until the first is answered, unless it is large. That would cost a round trip on slow links. To join a connection's waiting pushes at the node would save less, since 40% of the time is in deciding.
 

@@ -1911,3 +1911,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Shortening a crowd's histories made the leader derive its texts' heads again](a-trimmed-history-drops-a-crowds-heads.md)
 - [A rollback with an amendment overloaded a busy cluster](an-amendment-overloads-a-busy-cluster.md)
 - [Long work on one record did not let other groups go first](long-work-on-one-record-does-not-yield.md)
+- [Late edits that cross shards crawl between distant zones](late-edits-across-distant-zones-crawl.md)

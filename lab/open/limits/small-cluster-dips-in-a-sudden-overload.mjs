@@ -1,5 +1,6 @@
 // The sweep of overload, at eight times the capacity and with a kill. Three nodes share the first core, and the generator needs about
-// eleven others. CONTROL=1 offers just the capacity. With the search for that it takes eight minutes, so set LIMIT_S. Written by a model.
+// eleven others. It has passed on a quiet machine, and failed beside two more sweeps.
+// CONTROL=1 offers just the capacity. With the search for that it takes eight minutes, so set LIMIT_S. Written by a model.
 import { benchOnOneCore, conclude } from "./lib/bench.mjs";
 
 const load = process.env.CONTROL === "1" ? "1" : "8+kill";
