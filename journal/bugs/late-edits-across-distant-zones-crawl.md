@@ -6,7 +6,7 @@
 
 **Cause.** It is not traced. Five a second is three round trips between zones for each edit, so we take it that such edits are carried one at a time.
 
-**Fix.** None yet. That run is kept as [a script](../../lab/open/limits/late-edits-across-distant-zones-crawl.mjs), and belongs in `make faults` once it passes. Meanwhile that has distant zones with moves, and moves with `--spans` and `--splits`.
+**Fix.** None yet. That run is kept as [a script](../../lab/open/limits/late-edits-across-distant-zones-crawl.mjs), and belongs in `make faults` once it passes. So does the same run without `--spans`, which left 909 edits pending. Moves with `--spans` and `--splits` passed on three seeds, and are in it.
 
 **Test.** The script.
 
