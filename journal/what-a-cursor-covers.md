@@ -14,5 +14,5 @@ These were weighed by reasoning, and not built.
 
 **A wrong step.** We first had every write go by its base if the record had arrived since the cursor. A test of a job that moves back then lost two conflicts. A program that gives no base gets the present value as one, and to go by that counted everything as seen. So only a base that is not the present value overrides the cursor.
 
-**What is left.** The part is that of the token which sends the edit. If that has gained the record since the edit was made, the cursor is trusted as before. Hidden fields do not depend on the token, since they go by the base.
+**What is left.** The part was at first that of the token which sends the edit, and [now goes by her leases too](bugs/delete-hides-records-that-its-device-was-never-sent.md). Hidden fields do not depend on the token, since they go by the base.
 A program that gives no base, and a cursor from before its record arrived, is taken to have seen what the record had at that position.

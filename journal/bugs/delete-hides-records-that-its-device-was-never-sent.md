@@ -14,6 +14,14 @@
 
 **What it costs.** A lease that began exactly at her cursor may have come just before her delete or just after, and counts as after unless it was her first. So a delete soon after a change of crew, in a space where nobody has written since, can have a needless conflict.
 
-**What is left.** A lease keeps only its first start. If she had a label, lost it, and has it again by the time that she syncs, the gap is not seen. [A script](../../lab/open/scopes/delete-hides-unseen-jobs-of-a-crew-that-she-has-rejoined.mjs) shows that.
+**What was left.** A lease kept only its first start, which [has since been mended](delete-hides-the-jobs-of-a-crew-that-she-has-rejoined.md).
 
 **The tests** are `TestADeleteHasSeenOnlyWhatItsDeviceHadBeenSent` and `TestADeleteHasNotSeenARecordThatHadLeftDevicesByItsTime`.
+
+**Review.** A second model read the change, above all for needless conflicts, and played stories of changing tokens against a shard. It found four faults, which are mended.
+- The children that come with a record were judged by the leases too. So the delete of her own job had a conflict if she had just joined its crew, or had left it since. A device that had the record had those, whatever the leases say: see `TestADeleteHasSeenTheChildrenThatCameWithItsRecord`.
+- Her first lease did not count at its own position once she had gained another, which gave a needless conflict.
+- A second label that began at the same position as her first passed for that one, which hid work untold. Each lease now says itself whether she had read as far without it.
+- The delete of a token for the whole space searched the log twice for each record below it, although its subject had never had a part.
+
+One needless conflict stays, by reading. If her present token no longer gives a record with a scope of its own, it counts as unseen.

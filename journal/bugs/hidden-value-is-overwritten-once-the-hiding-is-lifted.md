@@ -10,3 +10,5 @@
 It costs one look at the record's history for a write to such a slot whose base is not the present value.
 
 **The tests** are `TestACursorDoesNotCoverAFieldThatEarlierRulesHid` and `TestACursorCoversAHiddenFieldOnlyIfTheBaseIsWhatThatHeld`.
+
+**Review.** A second model read the change for needless conflicts among those who see the field, and played no new story. A form from an older copy, a second pending write and a field that follows a formula all go by the cursor, or meet no claim. One case is left: if an earlier pending write of hers to a field that was ever hidden is rejected, the next one's base is a value that the field never had. That is a conflict with the value that she had seen, and loses nothing.

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -37,16 +36,19 @@ type Reader struct {
 	Part *Audience
 	// Time is that of the cursor, in Unix milliseconds.
 	Cursor, Time uint64
+	// Had, unless it is zero, is a record that the device is known to have had there.
+	Had lens.Key
 }
 
-// WasSent reports whether her device had a record at the cursor: her present token gives it, and so did the leases that she had then.
+// WasSent reports whether her device had a record at the cursor: it goes with one that she had, or her present token gives it,
+// and so did the leases that she had then.
 // then returns a record as it was there, or nil.
 func (s *Sight) WasSent(r Reader, key lens.Key, then func(lens.Key) *lens.Record) bool {
 	p := past{leases: r.Tenures.Leases()}
 	p.met, p.metBy = r.Tenures.Met()
 	scopes := s.scopesAt(&p, r.Time)
 	_, cameBeforeScopes := p.leases[BeforeScopes]
-	hadAll := !p.hasHadAPart() || r.had(&p, WholeSpace, r.Part == nil) || cameBeforeScopes && r.Time < s.scopes.began()
+	hadAll := !p.leases.HaveLabels() || r.had(&p, WholeSpace, r.Part == nil) || cameBeforeScopes && r.Time < s.scopes.began()
 	if r.Part == nil && (hadAll || scopes.tables == nil) {
 		return true
 	}
@@ -55,12 +57,22 @@ func (s *Sight) WasSent(r Reader, key lens.Key, then func(lens.Key) *lens.Record
 		return false
 	}
 	root := line[len(line)-1]
+	if own := scopes.lineageOf(r.Had, then); len(own) > 0 && own[len(own)-1].Key == root.Key {
+		return true
+	}
 	labels, _ := scopes.Place(nil, root.Key, root.Record, int64(r.Time))
 	if r.Part != nil {
 		hers := scopes.labelsFor(r.Part.claims)
 		labels = slices.DeleteFunc(labels, func(l Label) bool { return !slices.Contains(hers, l) })
 	}
-	return slices.ContainsFunc(labels, func(l Label) bool { return hadAll || r.had(&p, scopes.leaseKey(l), r.Part != nil) })
+	return slices.ContainsFunc(labels, func(l Label) bool {
+		key := scopes.leaseKey(l)
+		if lease := p.leases[key]; scopes != s.scopes && lease.Away == (Gap{r.Cursor, openEnd}) { // the label has ended with its scopes
+			lease.Away = Gap{}
+			p.leases[key] = lease
+		}
+		return hadAll || r.had(&p, key, r.Part != nil)
+	})
 }
 
 // scopesAt returns the scopes under which a subject may have read the space as it was at a time.
@@ -82,21 +94,8 @@ func (s *Scopes) began() uint64 {
 	return uint64(entries[slices.IndexFunc(entries, func(e schema.Entry) bool { return e.Rules.HasScopes() })].Time)
 }
 
-// hasHadAPart reports whether she has had a lease on any label. Only their keys are odd.
-func (p *past) hasHadAPart() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(p.leases)), func(key uint64) bool { return key&1 == 1 })
-}
-
-// had reports whether she had a lease when she read as far as the cursor. One that began just there may have come after her edit, unless it was her first.
+// had reports whether she had a lease when she read as far as the cursor.
 func (r Reader) had(p *past, key uint64, isPresent bool) bool {
 	lease := p.leaseOf(key, isPresent, false)
-	if lease.Until <= r.Time || lease.Position != r.Cursor {
-		return lease.Until > r.Time && lease.Position < r.Cursor
-	}
-	for _, other := range p.leases {
-		if other.Position != 0 && other != p.leases[key] {
-			return false
-		}
-	}
-	return true
+	return lease.Until > r.Time && lease.Position <= r.Cursor && (p.met == 0 || !lease.Away.has(r.Cursor))
 }

@@ -22,6 +22,8 @@ type Lease struct {
 	Position, Revision uint64
 	// Until is in Unix milliseconds.
 	Until uint64
+	// Away is the last stretch in which her downloads were without the label. It has no say in what she has held.
+	Away Gap
 }
 
 // Leases are those of one subject in one space.

@@ -22,6 +22,8 @@ import (
 const (
 	// leaseTime is how far a lease reaches, and LeaseMargin how long before its end a download renews it. So a subject costs a write a day.
 	leaseTime, LeaseMargin = 25 * time.Hour, time.Hour
+	// leaseRest is for how long a lease that has come back is not dropped again: see [rules.Leases.Dropped].
+	leaseRest = 10 * time.Minute
 	// maxFormerLeases is how many leases a subject keeps besides those of its latest token.
 	maxFormerLeases = 1024
 	// leaseRow and a subject are the key of its leases among the standings. No subject begins so, since that is not text.
@@ -46,12 +48,17 @@ func DueLeases(v *space.View, subject string, keys []uint64, now time.Time) (enc
 	}
 	leases, _ := findLeases(v, subject)
 	soon := uint64(now.Add(LeaseMargin).UnixMilli())
-	if slices.ContainsFunc(keys, func(key uint64) bool { return leases[key].Until < soon }) {
+	isDue := func(key uint64) bool { return leases[key].Until < soon || leases[key].Away.IsOpen() }
+	if slices.ContainsFunc(keys, isDue) || len(droppedLeases(leases, keys, now)) > 0 {
 		for _, key := range keys {
 			encoded = binary.BigEndian.AppendUint64(encoded, key)
 		}
 	}
 	return encoded
+}
+
+func droppedLeases(leases rules.Leases, keys []uint64, now time.Time) []uint64 {
+	return leases.Dropped(keys, uint64(now.Add(leaseTime-leaseRest).UnixMilli()))
 }
 
 func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (bool, error) {
@@ -61,14 +68,25 @@ func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (boo
 		first := rules.Lease{Position: r.Head, Revision: r.Revision}
 		if _, cameBefore := leases[rules.BeforeLeases]; cameBefore && len(leases) == 1 { // she may have had these labels all along
 			first = rules.Lease{}
+		} else if slices.ContainsFunc(slices.Collect(maps.Values(leases)), func(l rules.Lease) bool { return l.Position != 0 }) {
+			first.Away.Through = r.Head // she may have read as far under another token
 		}
-		for keys := r.Keys; len(keys) >= 8; keys = keys[8:] {
-			lease, isGiven := leases[binary.BigEndian.Uint64(keys)]
+		var keys []uint64
+		for rest := r.Keys; len(rest) >= 8; rest = rest[8:] {
+			keys = append(keys, binary.BigEndian.Uint64(rest))
+		}
+		for _, key := range droppedLeases(leases, keys, now) {
+			leases.Drop(key, r.Head)
+		}
+		for _, key := range keys {
+			lease, isGiven := leases[key]
 			if !isGiven {
 				lease = first
+			} else if lease.Away.IsOpen() {
+				lease.Away.Through = max(r.Head, lease.Away.From)
 			}
 			lease.Until = uint64(now.Add(leaseTime).UnixMilli())
-			leases[binary.BigEndian.Uint64(keys)] = lease
+			leases[key] = lease
 		}
 		saveLeases(tx, r.Subject, leases, len(r.Keys)/8+maxFormerLeases)
 		return nil
@@ -111,6 +129,7 @@ func saveLeases(tx *lead.Tx, subject string, leases rules.Leases, most int) {
 	for _, key := range latestFirst[:min(len(latestFirst), most)] {
 		lease := leases[key]
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(appendDigest(b, key), lease.Position), lease.Revision), lease.Until)
+		b = wire.AppendUint(wire.AppendUint(b, lease.Away.From), lease.Away.Through)
 	}
 	tx.Put(standingRows, leaseRow+subject, wire.Freeze(b))
 }
@@ -121,7 +140,7 @@ func findLeases(v *space.View, subject string) (leases rules.Leases, hasRow bool
 		hasRow = r.Uint() == 0
 		for r.More() {
 			key := readDigest(r)
-			leases[key] = rules.Lease{Position: r.Uint(), Revision: r.Uint(), Until: r.Uint()}
+			leases[key] = rules.Lease{Position: r.Uint(), Revision: r.Uint(), Until: r.Uint(), Away: rules.Gap{From: r.Uint(), Through: r.Uint()}}
 		}
 	})
 	return leases, hasRow

@@ -21,9 +21,8 @@ func (w *work) narrowSight(e *edit) {
 		if op.Seen.Cursor.Position == 0 {
 			continue
 		}
-		isOnCopy := !op.Program && !op.Create && op.Needs.IsZero() // so its device had been sent the record
 		hadYetToArrive := w.hadYetToArrive(op, op.Key)
-		if !isOnCopy && w.wasOutOfPart(op, op.Key) || hadYetToArrive && op.Kind() == lens.Delete {
+		if !isOnCopy(op) && w.wasOutOfPart(op, op.Key) || hadYetToArrive && op.Kind() == lens.Delete {
 			except(op, lens.Exception{})
 		}
 		for _, slot := range w.takenHidden(op, op.Key) {
@@ -39,6 +38,9 @@ func (w *work) narrowSight(e *edit) {
 		}
 	}
 }
+
+// isOnCopy reports whether an op's device had been sent its record.
+func isOnCopy(op *lens.Op) bool { return !op.Program && !op.Create && op.Needs.IsZero() }
 
 func except(op *lens.Op, x lens.Exception) {
 	if !slices.Contains(op.Seen.Except, x) {
@@ -124,9 +126,15 @@ func (w *work) wasOutOfPart(op *lens.Op, key lens.Key) bool {
 	then := func(key lens.Key) *lens.Record { return w.recordAt(key, cursor) }
 	if op.Program {
 		return part != nil && !part.MayLookUp(key, then)
+	} else if part == nil && !(tenures{w}).Leases().HaveLabels() {
+		return false
 	}
-	time := history{w}.timeOf(key, &rules.PastStep{Stamp: lens.Stamp{Position: cursor, Time: w.now}})
-	return !w.book.Sight.WasSent(rules.Reader{Tenures: tenures{w}, Part: part, Cursor: cursor, Time: time}, key, then)
+	reader := rules.Reader{Tenures: tenures{w}, Part: part, Cursor: cursor}
+	reader.Time = history{w}.timeOf(key, &rules.PastStep{Stamp: lens.Stamp{Position: cursor, Time: w.now}})
+	if isOnCopy(op) && op.Again == nil {
+		reader.Had = op.Key
+	}
+	return !w.book.Sight.WasSent(reader, key, then)
 }
 
 // recordAt returns a record as it was at a position, in whichever space. If its history no longer tells, it is returned as it is now.

@@ -2,6 +2,7 @@ package scope_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -133,7 +134,6 @@ func encoded(n float64) value.Raw { return must.Get(value.Encode(n)) }
 func TestADeleteHasSeenOnlyWhatItsDeviceHadBeenSent(t *testing.T) {
 	readings := func(scope string) string { return byAssignee + "  - {collection: readings, " + scope + "}\n" }
 	const byCrew = "match: [{record: text, token: auth.crews}]"
-	crews := func(names ...any) map[string]any { return map[string]any{"crews": names} }
 	for name, since := range map[string]func(*rig, *device){
 		"she joins its crew":      func(_ *rig, ana *device) { ana.signIn(crews("red", "blue")) },
 		"she is given the whole":  func(_ *rig, ana *device) { ana.claims = "" },
@@ -214,6 +214,69 @@ func TestTheRemovalOfAnEntryHasNotSeenWhatTheRulesHideInIt(t *testing.T) {
 		})
 		if !slices.Equal(losers, c.want) {
 			t.Errorf("%+v: the losers are %v", c, losers)
+		}
+	}
+}
+
+func crews(names ...any) map[string]any { return map[string]any{"crews": names} }
+
+// A story has a letter for the crews of each of her downloads, where B is both. A dot is a write by the office, and ! is where she deletes.
+func TestADeleteHasSeenTheRecordsOfTheCrewsThatSheThenHad(t *testing.T) {
+	tokens := map[rune]map[string]any{'r': crews("red"), 'b': crews("blue"), 'B': crews("red", "blue")}
+	for story, isSeen := range map[string]bool{
+		"br.r!b": false, "br.r!.b": false, "B.r!B": false, "r!B": false, "r.r!.B": false,
+		"b!": true, "b!.B": true, "br.b.b!": true, "b.b!.r.b": true, "r.B.B!": true,
+	} {
+		for _, downloadsFirst := range []bool{false, true} {
+			r := newRig(t, machine.Config{})
+			r.publish(byAssignee + "  - {collection: readings, match: [{record: text, token: auth.crews}]}\n")
+			r.dispatch(`create jobs j {"assignee": "ana"}`, `create readings r {"job_id": "j", "text": "blue"}`)
+			ana, read := r.device("ana", nil), uint64(0)
+			for i, step := range story {
+				switch step {
+				case '.':
+					r.dispatch(fmt.Sprint("create invoices ", i))
+				case '!':
+					read = r.head()
+				default:
+					if ana.signIn(tokens[step]); downloadsFirst || i < len(story)-1 {
+						ana.sync()
+					}
+				}
+			}
+			ana.apply(func(op *lens.Op) { op.Seen.Cursor.Position = read }, `delete jobs j`)
+			if got := r.losers("jobs", "j"); (got == nil) != isSeen {
+				t.Errorf("%s (downloads first: %v): the losers are %v", story, downloadsFirst, got)
+			}
+		}
+	}
+}
+
+func TestTwoDevicesWithDifferentTokensDoNotRenewAtEveryChange(t *testing.T) {
+	r := newRig(t, machine.Config{})
+	devices, renewals := []*device{r.device("ana", crews("red")), r.device("ana", crews("blue"))}, 0
+	for i := range 20 {
+		r.dispatch(fmt.Sprint("create jobs ", i))
+		if devices[i%2].sync(); i >= 10 && devices[(i+1)%2].pull().DueLeases != "" {
+			renewals++
+		}
+	}
+	expect(t, "renewals", renewals, 0)
+}
+
+func TestADeleteHasSeenTheChildrenThatCameWithItsRecord(t *testing.T) {
+	for name, story := range map[string]func(ana *device){
+		"she has just joined its crew": func(ana *device) { ana.signIn(crews("blue")); ana.sync() },
+		"she has left its crew since":  func(ana *device) { ana.signIn(crews("blue")); ana.sync(); ana.signIn(crews("red")) },
+	} {
+		r := newRig(t, machine.Config{})
+		r.dispatch(`create jobs j {"crew": "blue"}`, `create readings r {"job_id": "j", "text": "Dry"}`)
+		ana := r.device("ana", crews("red"))
+		ana.sync()
+		story(ana)
+		ana.apply(func(*lens.Op) {}, `delete jobs j`)
+		if got := r.losers("jobs", "j"); got != nil {
+			t.Errorf("%s: the losers are %v", name, got)
 		}
 	}
 }
