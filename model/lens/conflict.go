@@ -43,7 +43,7 @@ type Conflict struct {
 	Settled bool
 	// Digest is set by [Conflict.SetDigest]. It differs if a restore or an amendment gives the same two ops more or less to differ in.
 	Digest uint32
-	// Repaired is the position of the repair that opened it or changed its digest, or 0.
+	// Repaired is the position of the repair or the move that opened it, or of the repair that changed its digest, or 0.
 	Repaired uint64
 	// Extra is for later releases. Readers keep it and ignore it.
 	Extra string

@@ -296,17 +296,14 @@ func (res *Resolver) unreportedWork(key lens.Key, r *Record, table schema.Slot, 
 	if r.Deleted() {
 		return nil
 	}
-	isClosed, isOpen := ancestor.indexed(ancestor.last+1).closed, map[lens.ConflictID]bool{}
-	for i := range ancestor.Conflicts {
-		isOpen[ancestor.Conflicts[i].ID()] = true
-	}
+	isKnown := ancestor.knownConflicts()
 	for slot, deleter := range res.claimsOf(table, ancestor).all {
 		if slot != lens.DeletedSlot {
 			continue
 		}
 		for _, c := range (&step{Resolver: res, by: deleter}).unseenWork(key.Table, r, key) {
-			if !isClosed[c.ID()] && !isOpen[c.ID()] {
-				isOpen[c.ID()], conflicts = true, append(conflicts, c)
+			if !isKnown[c.ID()] {
+				isKnown[c.ID()], conflicts = true, append(conflicts, c)
 			}
 		}
 	}

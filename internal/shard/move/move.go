@@ -276,6 +276,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	for _, key := range unrepaired {
 		notice.Repair(tx, key)
 	}
+	parcel.reportBuried(tx)
 	return first
 }
 

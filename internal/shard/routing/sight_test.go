@@ -105,3 +105,30 @@ func TestAnEntityIsInUseByARecordThatHasMovedIn(t *testing.T) {
 	n.moveJob("j", b, a)
 	n.expect(at2(ana, named("delete", "kinds", "Pump", "")), "record_in_use")
 }
+
+// A story has a letter for each step: the job moves away, its reading is written, the reading's site is deleted, and the job comes back.
+func TestARecordThatComesBelowADeletedOneHasAConflict(t *testing.T) {
+	for story, want := range map[string]int{"adb": 1, "awdb": 2, "dab": 0, "awb": 0, "adbab": 1} {
+		t.Run(story, func(t *testing.T) {
+			n, _ := withReading(t)
+			for _, step := range story {
+				switch step {
+				case 'a':
+					n.moveJob("j", a, b)
+				case 'b':
+					n.moveJob("j", b, a)
+				case 'w':
+					cy := n.tablet("cy", b)
+					n.expect(cy.push(cy.edit(named("update", "readings", "r", `"note": "Leak"`))), "ok")
+				case 'd':
+					n.getAhead(a)
+					ana := n.tablet("ana", a)
+					n.expect(ana.push(ana.edit(named("delete", "sites", "s", ""))), "ok")
+				}
+			}
+			var open []lens.Conflict
+			n.do(a, func(tx *lead.Tx) { open = tx.Conflicts(n.keyIn("sites", "s")) })
+			n.expect(len(open), want)
+		})
+	}
+}
