@@ -1912,3 +1912,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A rollback with an amendment overloaded a busy cluster](an-amendment-overloads-a-busy-cluster.md)
 - [Long work on one record did not let other groups go first](long-work-on-one-record-does-not-yield.md)
 - [Late edits that cross shards crawl between distant zones](late-edits-across-distant-zones-crawl.md)
+- [A delete hid the jobs of a crew that its author had left and rejoined, with no conflict](delete-hides-the-jobs-of-a-crew-that-she-has-rejoined.md)
+- [A record that moved in below a deleted one went out of sight, with no conflict](record-arrives-below-a-deleted-one.md)
