@@ -1914,3 +1914,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Late edits that cross shards crawl between distant zones](late-edits-across-distant-zones-crawl.md)
 - [A delete hid the jobs of a crew that its author had left and rejoined, with no conflict](delete-hides-the-jobs-of-a-crew-that-she-has-rejoined.md)
 - [A record that moved in below a deleted one went out of sight, with no conflict](record-arrives-below-a-deleted-one.md)
+- [A test abandoned a cluster before that had claimed its file store](test-abandons-a-cluster-before-it-has-claimed-its-store.md)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
@@ -267,6 +268,9 @@ func TestARestoreIntoAnAbandonedClusterRepairsItsMoves(t *testing.T) {
 	before := old.backUpTo()
 	must.Get(old.Move(old.ctx, spaces[0], "inspections", "x", 1, spaces[1]))
 	s := start(t, local.Config{Shards: 1})
+	s.eventually("the node has claimed its file store", func() bool { // which it does in the background, and a recovery needs
+		return len(must.Get(filepath.Glob(filepath.Join(filepath.Dir(s.cluster.Nodes[0].Dir), "files", ownership.Folder, "[0-9]*")))) > 0
+	})
 	s.abandon(true, "No space was found in shard 0")
 	s.restoreTorn(before, old.backUpTo())
 	s.write(spaces[0], "ana", edit(1, "update", "x", fields{"notes": "late"}))
