@@ -1915,3 +1915,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A delete hid the jobs of a crew that its author had left and rejoined, with no conflict](delete-hides-the-jobs-of-a-crew-that-she-has-rejoined.md)
 - [A record that moved in below a deleted one went out of sight, with no conflict](record-arrives-below-a-deleted-one.md)
 - [A test abandoned a cluster before that had claimed its file store](test-abandons-a-cluster-before-it-has-claimed-its-store.md)
+- [A record that has no row is forgotten if the source hears of its id in another space](source-forgets-a-record-for-a-lead-to-another-space.md)

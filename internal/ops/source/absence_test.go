@@ -179,3 +179,19 @@ func TestAChildGoesWithItsSecondParentWhileItHasNoFirst(t *testing.T) {
 	w.shows("d1:c", "checks", "c3", nil)
 	w.selects("", problems)
 }
+
+func TestARecordThatWaitsForItsRowIsNotForgottenForNewsOfItsIDElsewhere(t *testing.T) {
+	w := newWorld(t)
+	w.sql("ALTER TABLE wo ADD CONSTRAINT dry CHECK (title <> 'Leak')")
+	stop := w.start()
+	w.writes("d1:a", "create", "jobs", "hers", fields{"title": "Leak"})
+	w.selects("hers to_database", problems)
+	w.passes()
+	stop()
+	w.writes("d1:b", "create", "jobs", "hers", fields{"title": "Other"})
+	w.writes("d1:b", "delete", "jobs", "hers", nil)
+	w.follow(w.source())
+	w.passes()
+	w.sql("ALTER TABLE wo DROP CONSTRAINT dry; UPDATE shapeshift_source.problems SET retry = now()")
+	w.selects("Leak a", "SELECT title, crew FROM wo WHERE id = 'hers'")
+}

@@ -130,6 +130,13 @@ func (r *session) readRecord(ctx context.Context, c *candidate) (err error) {
 			c.Sighting = own
 		}
 	}
+	for i := 0; c.Record == nil && c.home == "" && i < len(c.lead.Former); i++ { // with no row, only the leads say where it may be
+		if other, err := r.look(ctx, c.lead.Former[i], t, c.id); err != nil {
+			return err
+		} else if other.Record != nil {
+			c.Sighting = other
+		}
+	}
 	if c.Record == nil || t.shape.List == nil {
 		return nil
 	}

@@ -19,6 +19,8 @@ import (
 // A lead is a reason to compare a record with its row's shadow, and says where to find the record. What is written follows from that comparison.
 type lead struct {
 	Space string `json:"space"`
+	// Former are the other spaces of the leads that have been joined in this one.
+	Former []string `json:"former,omitempty"`
 	// Parent is that of an item of a list.
 	Parent string `json:"parent,omitempty"`
 	// Fields names what edits are known to have changed, which may be the life, the space or the parent. It matters only for a row that is kept.
@@ -33,8 +35,11 @@ type lead struct {
 
 // then returns two leads as one.
 func (a lead) then(b lead) lead {
+	space := cmp.Or(b.Space, a.Space)
+	former := slices.DeleteFunc(slices.Concat(a.Former, b.Former, []string{a.Space}), func(other string) bool { return other == space || other == "" })
+	slices.Sort(former)
 	return lead{
-		Space: cmp.Or(b.Space, a.Space), Parent: cmp.Or(b.Parent, a.Parent), Misses: max(a.Misses, b.Misses),
+		Space: space, Former: slices.Compact(former), Parent: cmp.Or(b.Parent, a.Parent), Misses: max(a.Misses, b.Misses),
 		IsRemoval: a.IsRemoval || b.IsRemoval, MayBeOlder: a.MayBeOlder || b.MayBeOlder,
 		Fields: slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Fields, b.Fields)))),
 	}
