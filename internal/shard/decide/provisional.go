@@ -13,12 +13,13 @@ import (
 // A device converts its store of release 0.1 offline, so it cannot know the homes, the hidden ids and the conflicts' ids that the
 // server's own conversion gave. It flags its ops as provisional, and the leader puts in the real names before it logs them.
 
-// findHomes gives each record that a provisional op names the home of the one that its author saw under that id.
+// findHomes gives each record that an op names the home of the one that its author saw under that id.
 func (w *work) findHomes(e *edit) {
 	hasAny := false
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		if !op.Provisional {
+			hasAny = w.supplyHomes(op) || hasAny
 			hasAny = w.request.Visit != nil && w.rename(op) || hasAny
 			continue
 		}

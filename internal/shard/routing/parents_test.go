@@ -167,3 +167,38 @@ func TestALateEditGivesNoChildToARecordThatItIsCutOffFrom(t *testing.T) {
 	bo.CanWrite = func(space string) bool { return space == b }
 	n.expect(bo.push(bo.retry(first.Ops)), "ok@b")
 }
+
+// Cy's tablet has never held the job, so her ops cannot say that it was raised in a third space.
+func TestAnEditFindsARecordWhoseHomeItsAuthorCannotKnow(t *testing.T) {
+	for _, way := range [][]string{{a, b}, {a, b, c}, {a, b, c, b, a}} {
+		t.Run(strings.Join(way, " "), func(t *testing.T) {
+			n, _ := withJobs(t)
+			cy, last := n.tablet("cy", b), way[len(way)-1]
+			cy.push(cy.edit(create("hers", "")))
+			for i, to := range way[1:] {
+				n.moveJob("j", way[i], to)
+			}
+			want := map[string]string{a: "ok@a", b: "ok", c: "ok@c"}[last]
+			for _, op := range []string{update("j", `"title": "Pump 7"`), newPhoto("p", "j"), named("create", "readings", "r", `"job": "j"`)} {
+				edit := cy.edit(op)
+				n.expect(cy.push(edit), want)
+				n.expect(cy.push(edit), want)
+			}
+			n.expect(n.field(last, "j", "title"), "Pump 7")
+			n.expect(n.field(last, "j", "photos"), "[map[id:p url:of j]]")
+			n.expect(n.reading(last), "j <nil> <nil>")
+		})
+	}
+}
+
+func TestAnEditOnTopOfARejectedCreateLeavesItsNamesakeAlone(t *testing.T) {
+	n, _ := withJobs(t)
+	cy := n.tablet("cy", b)
+	cy.push(cy.edit(create("hers", "")))
+	edits := []*pending.Edit{cy.edit(create("j", "")), cy.edit(update("j", `"title": "Hers"`)), cy.edit(newPhoto("p", "j"))}
+	n.moveJob("j", a, b)
+	n.moveJob("j", b, c)
+	if verdicts := cy.push(edits...); strings.Contains(verdicts, "ok") {
+		t.Errorf("the verdicts are %s", verdicts)
+	}
+}

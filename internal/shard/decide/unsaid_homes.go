@@ -1,0 +1,68 @@
+package decide
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A device learns a record's home with its copy. To name one that it lacks, as after that has moved away, it gives no home, which
+// stands for the edit's own space. In a space an id belongs to one record for ever, so the space can say which was meant.
+
+// supplyHomes gives a device's op the homes that its author could not know, and reports whether that changes it.
+func (w *work) supplyHomes(op *lens.Op) (isChanged bool) {
+	if len(w.run.Drafts) > 0 || w.request.Visit == nil && w.seats.IsEmpty() {
+		return false
+	}
+	supply := func(a *lens.Address, needs lens.OpKey) bool {
+		isCreated := func(other lens.Op) bool { return other.Create && other.Key == a.Key }
+		if a.ID == "" || a.Home != "" || !needs.IsZero() {
+			return false
+		}
+		home := w.unsaidHome(op, a.Key)
+		if home == "" || slices.ContainsFunc(w.edit.Ops, isCreated) {
+			return false
+		}
+		a.Home, isChanged = home, true
+		return true
+	}
+	supply(&op.Address, op.Needs)
+	if op.Move != nil {
+		supply(&op.Move.To, op.Move.ToNeeds)
+	}
+	for i := range op.Parents {
+		supply(&op.Parents[i].Address, op.Parents[i].Needs)
+	}
+	if w.table(op.Table) == nil {
+		return isChanged
+	}
+	links, own := w.tx.Translator().LinksToFollow(w.run.Version, op.Table)
+	for _, link := range links[:own] {
+		parent := w.writtenParent(op, link, true)
+		if !slices.ContainsFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }) && supply(&parent.Address, lens.OpKey{}) {
+			op.Parents = append(slices.Clip(op.Parents), parent)
+		}
+	}
+	return isChanged
+}
+
+// unsaidHome returns the home, relative to the edit's space, of the record that an op means by a key alone.
+// It is "" if the author may have had one of that space's own, whose id a restore or an expiry has since freed for another.
+func (w *work) unsaidHome(op *lens.Op, key lens.Key) string {
+	if w.isGuest() { // its own space has told the carrier what to look for
+		if visit := w.request.Visit; visit == nil || slices.Contains(visit.Named, lens.Address{Key: key, Home: w.run.Space}) {
+			return ""
+		}
+		home, _ := w.homeFollowed(key)
+		return home
+	}
+	owner, _ := w.seats.Read(w.tx.View, key).Owner()
+	since, seen := cmp.Or(owner.Stay, owner.Left), op.Seen.Cursor
+	if owner.Home == "" || seat.IsConverted(owner.Home) && seen.Position < w.tx.Layout().Converted ||
+		seen.Position < min(since, w.expired()) || w.predatesRestore(op) && w.mayFollowEpoch(since, seen.Epoch) {
+		return ""
+	}
+	return owner.Home
+}
