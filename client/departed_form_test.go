@@ -65,3 +65,47 @@ func TestAFormSavedTwiceEndsAlikeWhetherOrNotItsJobHasLeft(t *testing.T) {
 		}
 	}
 }
+
+// jobLeaves hands the job to another crew, and returns Bo's copy of that crew's space.
+func (c *crew) jobLeaves() *client.Space {
+	config := c.config(1, client.NewMemory())
+	config.Spaces = []string{c.space + "-next"}
+	must.Get(c.his.QueueMove(jobs, "j", config.Spaces[0], nil))
+	c.sync(c.bo, c.ana)
+	c.bo, _ = c.open(config)
+	return c.bo.Space(config.Spaces[0])
+}
+
+func TestARestoredFormOfAJobThatHasLeftDropsNoChangeUntold(t *testing.T) {
+	run := crews(t)
+	drain, flush := fields{"id": "s", "what": "Drain"}, fields{"id": "t", "what": "Flush"}
+	for name, each := range map[string]struct {
+		set       fields
+		isRefused bool
+	}{
+		"an entry is removed":      {fields{"steps": []any{drain}}, true},
+		"entries are reordered":    {fields{"steps": []any{flush, drain}}, true},
+		"a plain value is changed": {fields{"tags": []any{"b"}}, true},
+		"an array gains an item":   {fields{"parts": []any{fields{"sku": "x", "note": "New"}, fields{"sku": "y", "note": nil}}}, true},
+		"an entry is changed":      {fields{"steps": []any{drain, fields{"id": "t", "what": "Rinse"}}}, false},
+		"a plain value is added":   {fields{"tags": []any{"a", "b"}}, false},
+	} {
+		for _, isRead := range []bool{false, true} { // this launch has then shown the job, but not as the form has it
+			run(fmt.Sprint(name, " ", isRead), 1, 1, func(c *crew) {
+				c.boMakes(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"steps": []any{drain, flush}, "tags": []any{"a"}}, Base: c.job()})
+				shown := copyOf(c.job())
+				c.boWrites(jobs, "j", fields{"status": "open"})
+				if c.relaunch(1); isRead {
+					c.job()
+				}
+				there := c.jobLeaves()
+				_, err := c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: each.set, Base: shown})
+				if c.sync(c.ana, c.bo); (err != nil) != each.isRefused {
+					c.Errorf("the save's error is %v", err)
+				} else if err == nil {
+					c.holds(there, jobs, "j", each.set)
+				}
+			})
+		}
+	}
+}

@@ -46,6 +46,29 @@ func TestAnOpenFormKnowsItsSavesAfterAnErasure(t *testing.T) {
 		save(fields{"used": 12.0, "notes": "Mine"})
 		c.ends(fields{"used": 112, "notes": "Mine"})
 	})
+	for name, second := range map[string]func(c *crew, save func(fields, ...lens.NamedOp)){
+		"withheld in part": func(_ *crew, save func(fields, ...lens.NamedOp)) {
+			save(fields{"status": "done", "tags": []any{"b"}, "steps": []any{}})
+		},
+		"rejected": func(c *crew, save func(fields, ...lens.NamedOp)) {
+			save(fields{"status": "done", "tags": []any{"b"}}, lens.NamedOp{Op: "update", Collection: jobs, ID: "none", Set: fields{"notes": "Any"}})
+		},
+	} {
+		run("a colleague's removal stands after a save that was "+name, 1, 1, func(c *crew) {
+			c.boMakes(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"steps": []any{}}, Base: c.job()})
+			shown := c.job()
+			save := func(set fields, others ...lens.NamedOp) {
+				must.Get(c.hers.Edit(append(others, lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: set, Base: shown})...))
+				c.sync(c.ana, c.bo)
+			}
+			save(fields{"tags": []any{"b"}, "steps": []any{fields{"id": "t", "what": "Flush"}}})
+			c.boMakes(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"tags": []any{}}, Base: c.job()})
+			second(c, save)
+			c.erasesAnother()
+			save(fields{"status": "done", "tags": []any{"b", "c"}})
+			c.holds(c.his, jobs, "j", fields{"tags": []any{"c"}})
+		})
+	}
 	run("a retry whose note is blank is not repeated", 1, 1, func(c *crew) {
 		shown, _ := c.hers.Get(jobs, "j")
 		saving := func(set fields) lens.NamedOp {

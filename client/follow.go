@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -61,7 +62,7 @@ func (s *Space) keepOnlyStub() {
 	}
 	for _, e := range s.history {
 		s.client.noteForgotten(e)
-		e.edit.Notes, e.edit.LacksNotes = nil, false // values could be guessed from their digests
+		e.edit.TakeNotes(new(pending.Edit)) // values could be guessed from their digests
 		s.client.saveEdit(e)
 	}
 	s.trimHistory(1)

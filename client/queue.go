@@ -89,7 +89,7 @@ func (c *Client) retry(rejected ...*Edit) (last *Edit, _ error) {
 			parts = append(parts, last)
 			inSpace[e.Space]++
 		}
-		last.edit.Notes, last.edit.LacksNotes = e.edit.Notes, e.edit.LacksNotes
+		last.edit.TakeNotes(&e.edit)
 	}
 	if err := c.enqueue(parts, rejected...); err != nil {
 		return nil, err

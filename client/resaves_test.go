@@ -82,6 +82,23 @@ func TestASecondSaveFromOneBaseEndsAsItWasGivenOnceRetriedOrIsRefused(t *testing
 	})
 }
 
+func TestAFormThatGoesOnWithTheIDOfItsNewEntryRepeatsNothingOnceRestored(t *testing.T) {
+	crews(t)("a sum", 1, 1, func(c *crew) {
+		opened := client.Record{Fields: copyOf(c.job())}
+		next := opened
+		for _, set := range []fields{{"steps": []any{fields{"what": "Flush"}}}, {"used": 15.0}} {
+			var err error
+			_, next, err = c.hers.Save(jobs, next, set)
+			must.Do(c.T, err)
+		}
+		c.relaunch(1)
+		_, _, err := c.hers.Save(jobs, opened, lens.WithValue(next.Fields, "notes", "Mine"))
+		must.Do(c.T, err)
+		c.sync(c.ana, c.bo)
+		c.holds(c.his, jobs, "j", fields{"used": 15, "notes": "Mine", "steps": next.Fields["steps"]})
+	})
+}
+
 func TestARestoredFormSavesAnEntryThatItHasAddedBefore(t *testing.T) {
 	run := resavers(t)
 	steps := func(note any) fields {

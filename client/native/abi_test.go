@@ -306,6 +306,18 @@ func TestAnIntegerThatWouldBeRoundedIsRefused(t *testing.T) {
 	}
 }
 
+func TestAQueryTakesTheLargestIntegersAsBounds(t *testing.T) {
+	dir := t.TempDir()
+	source := filepath.Join(dir, "1.yaml")
+	must.Do(t, os.WriteFile(source, []byte("{version: 1, steps: [{create: jobs, fields: {rank: int}}]}"), 0o600))
+	bundle := must.Get(json.Marshal(must.Get(migration.Catalog(source)).Bundle(1)))
+	given := config{Level: level, Path: filepath.Join(dir, "device"), Bundle: string(bundle), URLs: []string{"http://127.0.0.1:0"}, Offline: true}
+	h := newHost(t)
+	h.ask(`{"id":1,"do":"open","config":`+string(must.Get(json.Marshal(given)))+"}", "null")
+	h.ask(`{"id":2,"do":"edit","space":"a:b","ops":[{"op":"create","collection":"jobs","id":"j","set":{"rank":7}}]}`, `{"key"`)
+	h.ask(`{"id":3,"do":"count","space":"a:b","collection":"jobs","query":{"where":{"rank":{"gte":-9223372036854775808,"lte":9223372036854775807}}}}`, "1")
+}
+
 func TestANewEntryOfAFormGetsItsFormulas(t *testing.T) {
 	dir := t.TempDir()
 	for i, step := range []string{"{create: jobs, fields: {parts: {type: list, of: {qty: int, extra: json}}}}", "{add: jobs.parts.pence, type: int, from: qty * 250}"} {

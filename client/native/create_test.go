@@ -13,8 +13,9 @@ import (
 func TestATypedCreateOfALiveRecordDropsNoDefaultUntold(t *testing.T) {
 	dir := t.TempDir()
 	source := filepath.Join(dir, "1.yaml")
-	must.Do(t, os.WriteFile(source, []byte("{version: 1, steps: [{create: jobs, fields: {title: string, site: {rank: {type: int, default: 3}}}}]}"), 0o600))
-	bundle := must.Get(json.Marshal(must.Get(migration.Catalog(source)).Bundle(1)))
+	must.Do(t, os.WriteFile(source, []byte("{version: 1, steps: [{create: jobs, fields: {title: string, site: {rank: {type: int, default: 3}}, tags: {type: list, of: string}}}]}"), 0o600))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "2.yaml"), []byte("{version: 2, steps: [{add: jobs.score, type: int, from: site.rank * 2}]}"), 0o600))
+	bundle := must.Get(json.Marshal(must.Get(migration.Catalog(dir)).Bundle(2)))
 	given := config{Level: level, Path: filepath.Join(dir, "device"), Bundle: string(bundle), URLs: []string{"http://127.0.0.1:0"}, Offline: true}
 	h := newHost(t)
 	h.ask(`{"id":1,"do":"open","config":`+string(must.Get(json.Marshal(given)))+"}", "null")
@@ -22,12 +23,16 @@ func TestATypedCreateOfALiveRecordDropsNoDefaultUntold(t *testing.T) {
 		t.Helper()
 		h.ask(`{"id":`+call+`,"do":"edit","space":"north:crew","ops":[{"op":"create","collection":"jobs","id":"j",`+fields+`}]}`, want)
 	}
-	const withDefault = `"set":{},"unchanged":{"title":null,"site":{"rank":3}}`
+	const withDefault = `"set":{},"unchanged":{"title":null,"site":{"rank":3},"tags":[],"score":null}`
 	create("2", withDefault, "{")
 	create("3", withDefault, "{")
 	create("4", `"set":{"site":{"rank":1}},"unchanged":{"title":null,"site":{"rank":1}}`, "{")
 	create("5", withDefault, "invalid")
 	create("6", `"set":{"title":"Untyped"}`, "{")
 	create("7", withDefault+`},{"op":"update","collection":"jobs","id":"j","set":{"title":"Another field"}`, "invalid")
-	create("8", withDefault+`},{"op":"update","collection":"jobs","id":"j","set":{"site.rank":3}`, "{")
+	create("8", withDefault+`},{"op":"update","collection":"jobs","id":"j","set":{"site.rank":3}`, "invalid: jobs \"j\" exists, and create cannot tell whether to reset its title")
+	create("9", withDefault+`},{"op":"update","collection":"jobs","id":"j","set":{"site.rank":3,"title":null}`, "{")
+	create("10", withDefault, "{")
+	create("11", `"set":{"tags":["gas"]}`, "{")
+	create("12", withDefault, "invalid: jobs \"j\" exists, and create cannot tell whether to reset its tags")
 }

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -17,6 +19,8 @@ type device struct {
 	client  *client.Client
 	file    *client.File
 	version *schema.Version // the app's
+	// translator is for the app's bundle. Few calls need it.
+	translator func() (*lens.Translator, error)
 }
 
 func (c *call) open() (any, error) {
@@ -49,6 +53,7 @@ func (c *call) open() (any, error) {
 	if d.client, err = client.Open(config); err != nil {
 		return nil, err
 	}
+	d.translator = sync.OnceValues(func() (*lens.Translator, error) { return lens.New(schema.NewCatalog().WithBundle(config.Bundle)) })
 	for _, v := range config.Bundle.Versions {
 		if v.Number == config.Bundle.Version {
 			d.version = v

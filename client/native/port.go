@@ -106,7 +106,7 @@ func (p *port) accept(text []byte) int {
 		var named struct{ ID int64 }
 		_ = json.Unmarshal(text, &named) // it then has no id
 		r = &request{ID: named.ID}
-	} else if len(r.Ops)+len(r.Set)+len(r.Query) > 0 {
+	} else if len(r.Ops)+len(r.Set) > 0 { // a query stores nothing, so its bounds may be rounded
 		if err = value.CheckNumbers(text); err != nil {
 			err = &failure{string(lens.Invalid), err.Error()}
 		}

@@ -51,25 +51,50 @@ func (c *call) edit() (written, error) {
 	return wrote(c.space().Edit(named...))
 }
 
-// checkDefaults refuses a typed create of a live record that has another value in a field for which the host's type has its default.
-// The host cannot tell whether the app gave that default, so either to write it or to leave it out could lose a value.
+// checkDefaults refuses a typed create of a live record that has another value in a field for which the host's type has its default,
+// null or an empty list. The host cannot tell whether the app gave that, so either to write it or to leave it out could lose a value.
 func (c *call) checkDefaults(o *op) error {
-	table := c.version.Table(o.Collection)
-	if o.Op != lens.Create.String() || o.Unchanged == nil || table == nil {
+	if o.Op != lens.Create.String() || o.Unchanged == nil {
 		return nil
 	}
 	live, _ := c.space().Get(o.Collection, o.ID)
-	for _, field := range table.Fields {
-		fallback, present := lens.ValueAt(o.Unchanged, field.Path), lens.ValueAt(live, field.Path)
+	if live == nil {
+		return nil
+	}
+	t, err := c.translator()
+	if err != nil {
+		return err
+	}
+	for _, path := range typedPaths(t.ShapeNamed(c.version.Number, o.Collection)) {
+		fallback, present := lens.ValueAt(o.Unchanged, path), lens.ValueAt(live, path)
 		isSet := func(by op) bool { // by the create, or by another op of its edit
-			return by.Collection == o.Collection && by.ID == o.ID && by.Shown == nil && lens.ValueAt(by.Set, field.Path) != nil
+			_, isGiven := lens.LookUp(by.Set, path)
+			return by.Collection == o.Collection && by.ID == o.ID && by.Shown == nil && isGiven
 		}
-		if fallback != nil && present != nil && !reflect.DeepEqual(fallback, present) && !slices.ContainsFunc(c.Ops, isSet) {
-			reason := fmt.Sprintf("%s %q exists, and create cannot tell whether to reset its %s to the default: use set or update", o.Collection, o.ID, field.Path)
+		if items, isList := present.([]any); present == nil || isList && len(items) == 0 && fallback == nil {
+			continue
+		} else if !reflect.DeepEqual(fallback, present) && !slices.ContainsFunc(c.Ops, isSet) {
+			reason := fmt.Sprintf("%s %q exists, and create cannot tell whether to reset its %s to the default: use set or update", o.Collection, o.ID, path)
 			return &lens.Error{Code: lens.Invalid, Reason: reason}
 		}
 	}
 	return nil
+}
+
+// typedPaths returns those of a collection's fields and lists, but for the fields that get a value without the app's giving one.
+func typedPaths(sh *lens.Shape) (paths []string) {
+	if sh == nil {
+		return nil
+	}
+	for _, f := range sh.Shown {
+		if !f.IsStarted() && f.Slot.ID != sh.Position {
+			paths = append(paths, f.Path)
+		}
+	}
+	for _, list := range sh.Lists {
+		paths = append(paths, list.List.Path)
+	}
+	return paths
 }
 
 func (c *call) save() (written, error) {

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** An independent test, by a model, found that a query's bound is refused too, so a Kotlin query up to `Long.MAX_VALUE` now fails as `invalid`, where release 0.4 answered it. Such a bound must be left out.
+**Review.** An independent test, by a model, found that a query's bound is refused too, so a Kotlin query up to `Long.MAX_VALUE` now fails as `invalid`, where release 0.4 answered it. [That has been fixed](native-query-refuses-the-largest-long.md).

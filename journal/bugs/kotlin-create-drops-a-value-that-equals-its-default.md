@@ -17,5 +17,5 @@ A factory that notes its arguments loses them in `copy`.
 **Cost.** An app that creates a record in case it is missing must now look first. A typed create looks its id up. If the device has not heard of the live record, the default is still left out, untold.
 
 **Review.** An independent test, by a model, saw the new tests fail without the fix, and ran a Kotlin app. To create the same record again was never refused, with defaults of seven types. [A create with a `set` was](typed-create-is-refused-although-its-edit-sets-the-field.md).
-A null or an empty list is still left out of a live record, untold, which is open: `lab/open/native/kotlin-create-of-a-live-id-keeps-what-it-gives-as-null.mjs`.
+A null or an empty list was still left out of a live record, untold, [until a later fix](typed-create-of-a-live-id-keeps-a-null.md).
 The refusal breaks a program that follows the documents of 0.4, by which to create a live id updates it. It does so with no warning from the compiler, and only once somebody has changed the record. It was kept, since a silent loss becomes an error, but the gain is partial. A create that knows which arguments it was given would need no refusal.

@@ -6,4 +6,8 @@
 
 **The cause** is [the fix for long integers](go-rounds-a-long-integer.md). These clients now refuse an integer that a number would round, and that includes the bounds of a query.
 
-**It is open.** It was left because it fails openly, and no fix has been tried. Leave the bound out.
+**Fix.** Only requests that write are checked. A query stores nothing, and no stored integer lies between such a bound and its nearest number.
+
+**Test.** `TestAQueryTakesTheLargestIntegersAsBounds` in [abi_test.go](../../client/native/abi_test.go).
+
+**Cost.** None.

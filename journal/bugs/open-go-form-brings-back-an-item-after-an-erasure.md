@@ -13,4 +13,4 @@ A note counts only if every later one of its record is known. Our first version 
 
 **Cost.** A space's last 256 saves each keep a view of their record. A form that is restored after a relaunch and an erasure is still judged without its notes, as in the SDK.
 
-**Review.** An independent test, by a model, played 40 random stories of a form that saves from its first record, each with and without erasures of other records. Nine ended otherwise with them under release 0.4, and one does now. That is the form with a rejected save, which is open: `lab/open/native/go-form-with-a-rejected-save-forgets-its-saves-at-an-erasure.mjs`.
+**Review.** An independent test, by a model, played 40 random stories of a form that saves from its first record, each with and without erasures of other records. Nine ended otherwise with them under release 0.4, and one does now. That is the form with a rejected save, which [a later fix](form-forgets-its-saves-after-a-rejected-one.md) mends.

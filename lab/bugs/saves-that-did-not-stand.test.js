@@ -61,6 +61,25 @@ for (const client of Object.keys(CLIENTS)) {
     assert.deepEqual(await c.outcome(), DONE);
   });
 
+  // This harness gives Go a copy of the form at each save. client/erased_forms_test.go plays it there.
+  if (client !== "Go")
+    play(
+      "a rejected save of another field brings back no item that has been removed",
+      async (c) => {
+        c.w.publishRules(1, AT_MOST_A_DAY);
+        const values = { ...c.shown, visits: WORK.visits };
+        await c.saves(c.shown, values);
+        await c.ana.sync();
+        const [{ id }] = (await c.w.get(1, "jobs", "j")).visits;
+        await c.w.post(1, { op: "delete", collection: "jobs.visits", id });
+        await c.ana.sync();
+        await c.saves(c.shown, { ...values, hours: 80 });
+        await c.dismiss();
+        await c.saves(c.shown, { ...values, status: "done" });
+        assert.deepEqual(await c.outcome(), ["done", 10, []]);
+      },
+    );
+
   play("a rejected save that has been retried is not repeated", async (c) => {
     c.w.publishRules(1, AT_MOST_A_DAY);
     const values = { ...c.shown, ...WORK, hours: 80 };

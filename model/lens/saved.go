@@ -165,9 +165,10 @@ func (sh *Shape) lastWriteIn(parent string, src Source, last *Stamp) *Stamp {
 func (f *Saved) List() (list *Shape, parent string) { return f.list, f.record.ID }
 
 // HasHiddenIDs reports whether a field is an array whose items only the record can identify.
-func (f *Saved) HasHiddenIDs() bool {
-	return f.list == nil && f.slot.hasItems && !f.slot.Def.Type.Keyed
-}
+func (f *Saved) HasHiddenIDs() bool { return f.list == nil && f.slot.HasHiddenIDs() }
+
+// HasHiddenIDs is [Saved.HasHiddenIDs] for a slot.
+func (s *Slot) HasHiddenIDs() bool { return s.hasItems && !s.Def.Type.Keyed }
 
 // KeepsEqualItems reports whether two equal additions to a field would both stay.
 func (f *Saved) KeepsEqualItems() bool {

@@ -1,8 +1,8 @@
 package pending
 
 import (
-	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lower"
@@ -22,23 +22,16 @@ type remembered struct {
 	// unless the view shows that they have nothing to do with it.
 	values map[string]value.Raw
 	view   *View
-	// by is the note's edit, and notes are what that had before an erasure. They are never stored, and go if the form's record is erased.
-	by    *Edit
-	notes []Note
+	// by is the note's edit. It goes if the form's record is erased.
+	by *Edit
 }
 
-// noteErasure comes before the notes are blanked.
 func (r *remembered) noteErasure(erased map[lens.Address]bool) {
 	if r.view == nil || r.view.holds(erased) {
 		r.values, r.view = nil, nil
 	}
-	if r.by != nil && r.notes == nil {
-		r.notes = r.by.Notes
-	}
-	for a := range erased {
-		if slices.ContainsFunc(r.notes, func(note Note) bool { return note.ID == a.ID }) {
-			*r = remembered{form: r.form, from: r.from, saved: r.saved}
-		}
+	if r.by != nil && r.by.isNotedOn(erased) {
+		*r = remembered{form: r.form, from: r.from, saved: r.saved}
 	}
 }
 
@@ -62,42 +55,33 @@ func (s *Space) past() (past Past) {
 	for i, e := range past.Edits {
 		places[e] = i
 	}
-	unerased := map[*Edit][]Note{}
 	for _, r := range slices.Backward(s.saved) {
 		e := r.by
 		if i, isKept := places[e]; isKept {
 			at = min(at, i)
 		} else if e != nil {
 			if !e.stands() { // it has failed, or been dismissed or retried
-				e = &Edit{Notes: e.Notes}
+				e = &Edit{Notes: e.Notes, unerased: e.unerased}
 			}
 			past.Edits = slices.Insert(past.Edits, at, e)
 		}
-		if r.notes != nil {
-			unerased[e] = r.notes
-		}
 	}
-	past.putBack(unerased)
+	past.putBack()
 	return past
 }
 
-// putBack gives some edits the notes that they had before an erasure. A note counts only if all later ones of its record are known.
-// So that of an edit which does not stand stays blank, as the note of its retry would be.
-func (p Past) putBack(unerased map[*Edit][]Note) {
-	if len(unerased) == 0 {
-		return
-	}
+// putBack gives edits the notes that they had before an erasure. A note counts only if all later ones of its record are known.
+func (p Past) putBack() {
 	isLacking := map[string]bool{}
 	for i, e := range slices.Backward(p.Edits) {
-		if notes, ok := unerased[e]; ok {
+		if e.unerased != nil && !slices.ContainsFunc(e.Notes, func(note Note) bool { return isLacking[note.ID] }) {
 			e = new(*e)
-			e.Notes, p.Edits[i] = notes, e
-			if !e.stands() || slices.ContainsFunc(notes, func(note Note) bool { return isLacking[note.ID] }) {
-				e.blankNotes()
-			}
+			e.Notes, p.Edits[i] = e.unerased, e
 		}
 		for _, note := range e.Notes {
-			isLacking[note.ID] = isLacking[note.ID] || note.IsBlank
+			if note.IsBlank {
+				isLacking[note.ID] = true
+			}
 		}
 	}
 }
@@ -182,21 +166,16 @@ func (f *form) isPutBack(field *lens.Saved, saves []save) bool {
 	return last == nil || last.Author == f.device.Author && !slices.ContainsFunc(saves, isLast)
 }
 
-// checkUnseen is for a record that the device neither shows nor remembers. The save fails if it would have to guess which items
-// of an array it means, or whether it repeats an earlier one.
+// checkUnseen is for a record that the device neither shows nor remembers. The save fails if it may repeat an earlier one.
 func (f *form) checkUnseen() error {
-	var past *Past
+	past := sync.OnceValue(f.past)
 	for _, field := range f.fields {
-		isGuess := field.Value != field.Base && field.HasHiddenIDs() && len(itemsOf(field.Base.Decode())) > 0
-		if !isGuess && f.wouldCountTwice(&field, field.Value.Decode()) {
-			if past == nil {
-				past = new(f.past())
-			}
-			counted, _ := changing(savesFrom(past.saves(), f.from), field.Path)
-			isGuess = len(counted) > 0 || len(past.forgottenAt(f.version, f.op.ID, field.Path)) > 0
+		if !f.wouldCountTwice(&field, field.Value.Decode()) {
+			continue
 		}
-		if isGuess {
-			return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%s %q is not on this device, and the change to %s depends on what it holds", f.op.Collection, f.op.ID, field.Path)}
+		counted, _ := changing(savesFrom(past().saves(), f.from), field.Path)
+		if len(counted) > 0 || len(past().forgottenAt(f.version, f.op.ID, field.Path)) > 0 {
+			return f.lacks(field.Path)
 		}
 	}
 	return nil

@@ -50,8 +50,11 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 	d.forgetViewsOf(erased)
 	for _, e := range edits {
 		if e.HasDigests() {
+			e.unerased, isChanged[e] = e.Notes, true
 			e.blankNotes()
-			isChanged[e] = true
+		}
+		if e.isNotedOn(erased) {
+			e.unerased = nil
 		}
 	}
 	d.invalidateAll()

@@ -132,15 +132,20 @@ func savesFrom(all []save, shown uint32) (found []save) {
 }
 
 // changing returns the saves that have changed a field, and that stand or are held. They are whole unless they may rest on one
-// that has had no effect.
+// that has had no effect. Nothing rests on one that only gave the field the same value again.
 func changing(saves []save, path string) (counted []save, isWhole bool) {
 	isMade := map[uint32]bool{} // a retry has the same note
+	var before *FieldNote
 	for _, s := range saves {
-		if _, ok := s.Fields[path]; ok && (s.by.stands() || s.by.isHeld()) {
+		note, ok := s.Fields[path]
+		if !ok {
+			continue
+		} else if s.by.stands() || s.by.isHeld() {
 			counted, isMade[s.Saved] = append(counted, s), true
-		} else if ok && !isMade[s.Saved] {
+		} else if !isMade[s.Saved] && (before == nil || before.Given != note.Given) {
 			isMade[s.Saved] = false
 		}
+		before = &note
 	}
 	return counted, !slices.Contains(slices.Collect(maps.Values(isMade)), false)
 }
@@ -195,6 +200,21 @@ func (e *Edit) blankNotes() {
 			e.Notes[i].Fields[path] = FieldNote{}
 		}
 	}
+}
+
+// isNotedOn reports whether an edit saves the form of a record that may be among some.
+func (e *Edit) isNotedOn(records map[lens.Address]bool) bool {
+	for a := range records {
+		if slices.ContainsFunc(e.Notes, func(note Note) bool { return note.ID == a.ID }) {
+			return true
+		}
+	}
+	return false
+}
+
+// TakeNotes replaces all that an edit says of forms with what another does, such as the one that it retries.
+func (e *Edit) TakeNotes(from *Edit) {
+	e.Notes, e.LacksNotes, e.unerased = from.Notes, from.LacksNotes, from.unerased
 }
 
 // stands reports whether an edit is on show or applied.

@@ -81,7 +81,7 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 	f.fields = slices.DeleteFunc(f.fields, func(field lens.Saved) bool { return field.Base == "" || field.Value == "" }) // not JSON, and refused later
 	present, _ := s.device.t.Get(version, n.Collection, n.ID, f.shown)
 	if present == nil {
-		return f, f.checkUnseen()
+		return f, cmp.Or(f.checkItems(), f.checkUnseen())
 	} else if err := f.findEarlier(present); err != nil {
 		return nil, err
 	}
@@ -110,6 +110,9 @@ func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
 		default:
 			f.doubts = append(f.doubts, doubt{Saved: field})
 		}
+	}
+	if _, hasLeft := f.shown.(*View); hasLeft && s.recall(version, &f.judged) == nil {
+		return f, f.checkItems()
 	}
 	return f, nil
 }
@@ -248,22 +251,27 @@ func (e *Edit) writes() bool {
 }
 
 // note remembers the save of a form, which has made some of an edit's ops. The view of what it has saved may be nil.
-func (f *form) note(e *Edit, made []queued, view *View) {
+func (f *form) note(e *Edit, made []queued, view *View, ids map[lens.Key][]string) {
 	if len(f.fields) == 0 || !e.writes() {
 		return
 	}
 	t, shown := f.device.t, lens.Overlay{Under: f.shown, Top: lens.NewState(f.device.t)}
 	f.device.layNew(shown, made...)
 	left, _ := t.Get(f.version, f.op.Collection, f.op.ID, shown)
-	note, saved, values := Note{ID: f.op.ID, From: f.from, Fields: map[string]FieldNote{}}, f.op.Base, map[string]value.Raw{}
+	note, values := Note{ID: f.op.ID, From: f.from, Fields: map[string]FieldNote{}}, map[string]value.Raw{}
 	for _, field := range f.fields {
-		saved = lens.WithValue(saved, field.Path, field.Value.Decode())
 		if _, wasChanged := f.earlier[field.Path]; wasChanged || field.Value != field.Base {
 			values[field.Path] = field.Value
 			note.Fields[field.Path] = noteField(field.Base.Decode(), field.Value.Decode(), lens.ValueAt(left, field.Path))
 		}
 	}
-	note.Saved = digestOfForm(&f.op, saved)
+	note.Saved = digestOfForm(&f.op, nextBase(f.op.Base, f.fields, ids))
 	e.Notes = append(e.Notes, note)
-	f.saved = append(f.saved[max(0, len(f.saved)+1-recentSaves):], remembered{formOf(&f.op), note.From, note.Saved, values, view, e, nil})
+	if view == nil { // no view fits the Base, so the present record says which erasures concern the form
+		r := f.newRecorder(f.version, f.op.Collection, f.op.ID)
+		if doc, _ := t.Get(f.version, f.op.Collection, f.op.ID, r); doc != nil && len(r.view.records) > 0 {
+			view = r.view.after(made)
+		}
+	}
+	f.saved = append(f.saved[max(0, len(f.saved)+1-recentSaves):], remembered{formOf(&f.op), note.From, note.Saved, values, view, e})
 }

@@ -53,3 +53,25 @@ test.each<[string, (first: Save) => Save, number, string[]]>([
     }
   },
 );
+
+test("the form of a job that the user has raised is saved once that has moved", async () => {
+  const open = (...spaces: string[]) =>
+    launch(1, { url: cluster.url, spaces, schema: generate(1, dir) });
+  const [ana, office] = [await open("north:own"), await open("north:own", "south:own")];
+  await ana.db.synced();
+  ana.db.disconnect();
+  await ana.jobs.create({ id: "x", hours: 10 });
+  const shown = ana.jobs.get("x");
+  ana.db.connect();
+  await ana.db.synced();
+  await office.db.synced();
+  await office.jobs.move("x", "south:own");
+  await ana.db.synced();
+  await ana.jobs.update(shown, filled(shown));
+  await ana.db.synced();
+  await office.db.synced();
+  expect(office.db.space("south:own").jobs.get("x")).toMatchObject({
+    hours: 15,
+    notes: [{ text: "New" }],
+  });
+});

@@ -5,6 +5,7 @@ import { valueAt, type Plain } from "../base/data.js";
 import { makeCell, missingRecord, NOBODY } from "../lens/index.js";
 import type { Shape, SlotValue, Value, View } from "../lens/index.js";
 import type { Basis } from "../replica/sight.js";
+import { REJECTED } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import { digestOf, valuesFrom } from "./notes.js";
 
@@ -19,7 +20,9 @@ export function withDeparted(view: SpaceView, shape: Shape, shown: Plain, save: 
       ? view.recall.of(shown)
       : undefined;
   const last = isGone && (view.given(shape.name, id)[0] ?? asOpened());
-  if (!last || (last.basis as Basis).create) return save();
+  // One whose create was rejected has not left.
+  const created = last && (last.basis as Basis).create?.layer.key;
+  if (!last || (created && view.rows.get(REJECTED, created))) return save();
   const undo: (() => void)[] = [];
   const bringBack = (table: Shape, record: View, links: SlotValue[]) => {
     const stamp = { ...NOBODY, position: last.cursor.position, version: view.lenses.version };

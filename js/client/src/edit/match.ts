@@ -10,7 +10,7 @@ import { match as matchItems, UNPAIRED } from "../lens/items/index.js";
  * after `map(({ url }) => ({ url }))`, matches an item that agrees with every field that it gives.
  * Anything looser could put one item's hidden fields on another.
  */
-export function match<Item extends View>(
+export function match<Item extends View & { copyOf?: string }>(
   shape: Shape,
   seen: Item[],
   wanted: unknown[],
@@ -20,7 +20,15 @@ export function match<Item extends View>(
   const free = new Map(seen.map((item) => [keyOf(item), item]));
   const take = (item: Item | undefined) => (item && free.delete(keyOf(item)) ? item : undefined);
   const idOf = (item: unknown) => valueAt(item, ["id"]) as string | undefined;
-  const matches = wanted.map((item) => take(free.get(idOf(item)!)));
+  const copies = new Map(seen.flatMap((item) => (item.copyOf ? [[item.copyOf, item]] : [])));
+  const matches = wanted.map((item) => {
+    const copy = copies.get(idOf(item)!);
+    // To change a copy that has gone is to add another.
+    return take(
+      free.get(idOf(item)!) ??
+        (copy && (copy.id || isSame(shape, item, copy.fields)) ? copy : undefined),
+    );
+  });
 
   const anonymous = [...wanted.keys()].filter((i) => idOf(wanted[i]) === undefined);
   if (anonymous.length === 0) return matches;

@@ -168,6 +168,7 @@ export const heldEdits = ({ rows, replica }: SpaceView) =>
 /**
  * Finds the saves from some values, and those that have gone on from them, even from one that was rejected. For a path, it returns
  * those that have changed it and that stand or are held, oldest first. They are whole unless they may rest on one that has had no effect.
+ * Nothing rests on one that only gave the field the same value again.
  */
 export function savesFrom(edits: NotedEdit[], shown: string) {
   let [saves, names] = [[] as NotedEdit[], new Set([shown])];
@@ -188,6 +189,9 @@ export function savesFrom(edits: NotedEdit[], shown: string) {
     const all = byPath.get(path) ?? [];
     const counted = all.filter(({ stands, isHeld }) => stands || isHeld);
     const made = new Set(counted.map(({ note }) => note.saved)); // a retry has the same note
-    return { all, counted, isWhole: all.every(({ note }) => made.has(note.saved)) };
+    const isWhole = all.every(
+      ({ note, field }, i) => made.has(note.saved) || field.given === all[i - 1]?.field.given,
+    );
+    return { all, counted, isWhole };
   };
 }
