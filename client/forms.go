@@ -28,6 +28,13 @@ func (c *Client) past() pending.Past {
 	return past
 }
 
+func (c *Client) keptEdit(space string, writer, seq uint64) *pending.Edit {
+	if e := c.edits[stamp{space, writer, seq}]; e != nil {
+		return &e.edit
+	}
+	return nil
+}
+
 func (e *Edit) mayBeOfForm() bool { return e.edit.LacksNotes || len(e.edit.Notes) > 0 }
 
 // noteForgotten is told of each edit that leaves the storage. One that has had no effect matters only as the link to later saves of its form.

@@ -99,6 +99,22 @@ func TestAFormThatGoesOnWithTheIDOfItsNewEntryRepeatsNothingOnceRestored(t *test
 	})
 }
 
+func TestAnIncrementThatBringsASumBackUndoesNoSave(t *testing.T) {
+	run := crews(t)
+	for _, isSynced := range []bool{false, true} {
+		run(fmt.Sprint(isSynced), 1, 1, func(c *crew) {
+			save := c.form(jobs, "j")
+			save(fields{"used": 8.0})
+			must.Get(c.hers.Increment(jobs, "j", "used", 2))
+			if isSynced {
+				c.sync(c.ana)
+			}
+			save(fields{"used": 8.0, "notes": "Mine"})
+			c.ends(fields{"used": 10, "notes": "Mine"})
+		})
+	}
+}
+
 func TestARestoredFormSavesAnEntryThatItHasAddedBefore(t *testing.T) {
 	run := resavers(t)
 	steps := func(note any) fields {

@@ -8,4 +8,10 @@ A related case was seen in Go. A restored copy of a form whose save had brought 
 
 **The cause** was read in the code. It is the price of hearing of an undo, which [the memory of saves](../one-memory-of-saves.md) now does so that a save after an undo is not dropped. The other screen's write looks like one.
 
-**It is open,** with no script or test. No fix has been tried or designed.
+**Fix.** A sum does not count as put back if the device's last write to it was an increment, which is a change of its own. Go looks that edit up. The SDK notes its launch's increments, which suffices, since only an open form knows its own saves.
+
+**What is left.** If the other screen types the old figure, its calls are exactly those of an undo, after which [a save must be made again](../one-memory-of-saves.md). No rule can serve both, and the guide has apps add to a sum with `increment`. An increment in another tab is not heard of either.
+
+**Test.** `TestAnIncrementThatBringsASumBackUndoesNoSave` in [resaves_test.go](../../client/resaves_test.go), and "an increment that brings a sum back undoes no save" in [saves-that-did-not-stand.test.js](../../lab/bugs/saves-that-did-not-stand.test.js).
+
+**Cost.** The SDK keeps a short text in memory for each sum that it has incremented.

@@ -139,6 +139,16 @@ story("a save that has brought a sum back to the shown figure is not repeated", 
   }
 });
 
+story("an increment that brings a sum back undoes no save", async () => {
+  const [w, ana] = await sdkDevice();
+  const shown = ana.s.jobs.get("j");
+  await ana.s.jobs.update(shown, { stock: 8 });
+  await ana.s.jobs.increment("j", "stock", 2);
+  await ana.s.jobs.update(shown, { stock: 8, title: "Pump" });
+  await ana.sync();
+  assert.deepEqual([(await w.get(1, "jobs", "j")).stock, ana.db.rejected], [10, []]);
+});
+
 const LOSSES_OF_NOTES = {
   "another job is erased": (w) => w.cli("erase", "record", SPACE, "jobs", "k", "--version", 1),
   async "later edits fill the history"(_, ana) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lower"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -156,14 +157,25 @@ func lastOf(saves []save, test func(save) bool) *save {
 }
 
 // isPutBack reports, of a field that is as it was shown, whether this device has undone some saves of it. If one of them is its last
-// write, that has only cancelled a colleague's, as when one adds to a sum what the other takes.
+// write, that has only cancelled a colleague's, as when one adds to a sum what the other takes. An increment is a change of its own too.
 func (f *form) isPutBack(field *lens.Saved, saves []save) bool {
 	last := f.device.t.LastWrite(field, f.shown)
 	isLast := func(s save) bool {
 		_, isChanged := s.Fields[field.Path]
 		return isChanged && s.by.Writer == last.Op.Writer && s.by.Seq == last.Op.Seq
 	}
-	return last == nil || last.Author == f.device.Author && !slices.ContainsFunc(saves, isLast)
+	return last == nil || last.Author == f.device.Author && !slices.ContainsFunc(saves, isLast) && !f.isIncrement(field, last.Op)
+}
+
+func (f *form) isIncrement(field *lens.Saved, by lens.OpKey) bool {
+	if f.device.Kept == nil || field.Rule != schema.MergeSum {
+		return false
+	}
+	e, sum := f.device.Kept(f.name, by.Writer, by.Seq), field.Replacement()
+	return e != nil && slices.ContainsFunc(e.Ops, func(op lens.Op) bool {
+		write := op.Find(sum.Writes[0].Slot)
+		return op.Key == sum.Key && write != nil && write.Increment
+	})
 }
 
 // checkUnseen is for a record that the device neither shows nor remembers. The save fails if it may repeat an earlier one.

@@ -54,3 +54,11 @@ test("once restored, it leaves alone what has since been done to the copies", as
   await ana.jobs.update(saved, { ...saved, steps: [ticked(saved.steps[0]), saved.steps[1]] });
   await ends([ticked(copies[0])]);
 });
+
+test("a second copy of one entry does not take the place of the first", async () => {
+  const { ana, saved, copies, ends } = await withCopies(false);
+  const next = { ...saved, steps: [ticked(saved.steps[0])] };
+  await ana.jobs.update(saved, next);
+  await ana.jobs.update(next, { ...next, steps: [saved.steps[0], ...next.steps] });
+  await ends([{ ...copies[0], id: expect.any(String) }, ticked(copies[0])]);
+});

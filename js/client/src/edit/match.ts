@@ -20,15 +20,17 @@ export function match<Item extends View & { copyOf?: string }>(
   const free = new Map(seen.map((item) => [keyOf(item), item]));
   const take = (item: Item | undefined) => (item && free.delete(keyOf(item)) ? item : undefined);
   const idOf = (item: unknown) => valueAt(item, ["id"]) as string | undefined;
-  const copies = new Map(seen.flatMap((item) => (item.copyOf ? [[item.copyOf, item]] : [])));
-  const matches = wanted.map((item) => {
-    const copy = copies.get(idOf(item)!);
-    // To change a copy that has gone is to add another.
-    return take(
-      free.get(idOf(item)!) ??
-        (copy && (copy.id || isSame(shape, item, copy.fields)) ? copy : undefined),
-    );
-  });
+  const matches = wanted.map((item) => take(free.get(idOf(item)!)));
+  // A form may have copied one entry twice, so equal ones go first. To change a copy that has gone is to add another.
+  const copies = seen.filter(({ copyOf }) => copyOf);
+  for (const isExact of [true, false])
+    wanted.forEach((item, i) => {
+      const fits = (copy: Item) =>
+        copy.copyOf === idOf(item) &&
+        free.has(keyOf(copy)) &&
+        (isExact ? isSame(shape, item, copy.fields) : copy.id);
+      matches[i] ??= take(copies.find(fits));
+    });
 
   const anonymous = [...wanted.keys()].filter((i) => idOf(wanted[i]) === undefined);
   if (anonymous.length === 0) return matches;
