@@ -1916,3 +1916,10 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A record that moved in below a deleted one went out of sight, with no conflict](record-arrives-below-a-deleted-one.md)
 - [A test abandoned a cluster before that had claimed its file store](test-abandons-a-cluster-before-it-has-claimed-its-store.md)
 - [A record that has no row is forgotten if the source hears of its id in another space](source-forgets-a-record-for-a-lead-to-another-space.md)
+- [A new child of a job that had moved twice was stranded, and edits to that job were rejected](child-of-a-job-that-moved-twice-is-stranded.md)
+- [A form brought back an item that a colleague had removed, after a save that was rejected or withheld](form-forgets-its-saves-after-a-rejected-one.md)
+- [The SDK's form of a job that its user had raised could not be saved once that had moved](form-of-an-own-new-job-fails-once-it-has-moved.md)
+- [A Go form counted a sum twice after it had added an item with no id](go-form-counts-a-sum-twice-after-an-item-with-no-id.md)
+- [A restored Go form of a job that had left dropped the removal of an entry, or wiped an array](restored-go-form-of-a-departed-job-drops-a-removal.md)
+- [A restored SDK form wrote to the template that it had copied from](restored-sdk-form-writes-to-its-template.md)
+- [Kotlin's and Swift's `create` of a live id left out a null or an empty list, untold](typed-create-of-a-live-id-keeps-a-null.md)

@@ -10,9 +10,9 @@ w.limit(90);
 const disk = `${w.dir}/disk`,
   isMove = process.env.MOVE,
   AWAY = "south:depot";
-(fs.mkdirSync(disk),
-  execFileSync("mount", ["-t", "tmpfs", "-o", "size=400m", "tmpfs", disk]),
-  process.prependListener("exit", () => execFileSync("umount", ["-l", disk])));
+fs.mkdirSync(disk);
+execFileSync("mount", ["-t", "tmpfs", "-o", "size=400m", "tmpfs", disk]);
+process.prependListener("exit", () => execFileSync("umount", ["-l", disk]));
 {
   const r = await w.run("cluster", "found", "--data", `${disk}/data`);
   w.must(r.ok, r.said);
@@ -36,10 +36,10 @@ const ana = await c.device(
   1,
 );
 await ana.s.jobs.update("j", { notes: "Done" });
-(await n.run.kill("SIGTERM"),
-  fs.rmSync(`${disk}/filler`, { force: true }),
-  n.start(),
-  await n.ready());
+await n.run.kill("SIGTERM");
+fs.rmSync(`${disk}/filler`, { force: true });
+n.start();
+await n.ready();
 await (isMove
   ? c.call(`/v1/spaces/${w.S}/records/jobs/j/move?version=1`, w.admin, { to: AWAY })
   : c.post(1, w.update("jobs", "j", { assignee: "bo" })));
