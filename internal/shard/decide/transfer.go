@@ -104,6 +104,9 @@ func (w *work) checkTransfer(e *edit, out *resolve.Outcome) *lens.Error {
 	moved, isThere := w.request.Moved, transfer.To == w.tx.Name()
 	switch {
 	case e.hasMoveEnded && moved.Refusal.Code != "" && (!isThere || transfer.CutOff):
+		if resolve.WasApplied(w.lastOp()) && moved.Refusal.Code == lens.RecordMissing && w.tx.Record(w.lastOp().Table, w.lastOp().ID).Deleted() {
+			e.missing = resolve.AnyReturn // a later delete has returned first, and its undoing may be yet to
+		}
 		return &moved.Refusal
 	case e.hasMoveEnded, isThere && !transfer.CutOff:
 		return nil
