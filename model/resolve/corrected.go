@@ -124,7 +124,10 @@ func (f *compiledField) asNoted(w *lens.Write, n *note) *lens.Write {
 
 // mayCorrect reports whether the step is to find out which lens showed the base of a write. Other steps go by their notes.
 func (s *step) mayCorrect(f *compiledField, w *lens.Write) bool {
-	if len(s.amendments) == 0 || s.record == nil || s.logged != nil || w.Base == "" || f.packs || !f.hasPieces(w.Slot) || s.writesFromNote() {
+	if s.inTurn != nil {
+		_, isNoted := s.note.baseOf(w.Slot)
+		return !isNoted && s.by.CrossesRestore() && !s.writesFromNote() && s.inTurn.replayer.mayCorrect(f, w)
+	} else if len(s.amendments) == 0 || s.record == nil || s.logged != nil || w.Base == "" || f.packs || !f.hasPieces(w.Slot) || s.writesFromNote() {
 		return false
 	} else if s.repair != nil {
 		return !s.repair.isFormer && s.IsAmended(w.Slot, s.repair.sound)
@@ -241,7 +244,7 @@ func (s *step) findBase(f *compiledField, w *lens.Write) (_ value.Raw, isFound b
 			}
 		}
 	}
-	for _, past := range slices.Backward(s.pastOf(f, s.claims.cells)) {
+	for _, past := range slices.Backward(s.statesOf(f)) {
 		// Devices have shown a corrected write as it was made: its own while it was pending, and all of them until the repair.
 		for made, corrected := range f.correctionsIn(past.entry) {
 			if made.Set == (lens.Set{Slot: w.Slot, Value: base}) || wasShownBy(append(slices.Clip(past.before), lens.Cell{Set: made.Set})) {

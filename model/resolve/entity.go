@@ -1,11 +1,13 @@
 package resolve
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // An entity is made from values that records share, such as the customer of some orders. An old app has only the orders, so it can
@@ -33,7 +35,7 @@ func (res *Resolver) entitiesOf(op *lens.Op) (keys []lens.Key) {
 func (d *decision) reviveEntities(own *step) {
 	for _, key := range d.entitiesOf(d.op) {
 		after := own.preview()
-		if !d.Record(key.Table, key.ID).Deleted() || after.Deleted() || !slices.Contains(d.deletedAbove(own.key, &after), key) {
+		if !d.Record(key.Table, key.ID).Deleted() || after.Deleted() || !slices.Contains(d.deletedAbove(own.key, &after), key) || d.precedesDelete(key) {
 			continue
 		}
 		s := d.step(key)
@@ -41,6 +43,50 @@ func (d *decision) reviveEntities(own *step) {
 		s.run()
 		s.closeHidden()
 	}
+}
+
+// keepEntitiesDeleted logs the delete of an entity again, if the present op refers to that and came before the delete.
+// A reader goes by positions in the log, and would show the entity. One that another reference shows already is left alone.
+func (d *decision) keepEntitiesDeleted() {
+	for i := 0; len(d.by.Former) > 0 && len(d.entities) > 0 && i < len(d.op.Writes); i++ {
+		w := &d.op.Writes[i]
+		for _, table := range slices.Sorted(maps.Keys(d.entities)) {
+			key := lens.Key{Table: table, ID: w.Value.Text()}
+			isWritten := func(link schema.Link) bool { return link.Slot == w.Slot }
+			if !slices.ContainsFunc(d.referrers[table], isWritten) || !d.Record(table, key.ID).Deleted() || !d.precedesDelete(key) || d.isImplied(key) {
+				continue
+			}
+			s := d.step(key)
+			s.by, s.note.writes = field.NewActor(&lens.Op{}, d.by.Stamp), []lens.Write{{Set: deletion[0], Base: value.MakeDiff(lens.True, lens.True)}}
+			s.run()
+		}
+	}
+}
+
+// isImplied reports whether a live record has come to refer to a deleted entity at a later position than the delete.
+func (d *decision) isImplied(entity lens.Key) bool {
+	deleted := d.Record(entity.Table, entity.ID).Last(lens.DeletedSlot).Position
+	for _, link := range d.referrers[entity.Table] {
+		for _, r := range d.Children(link.Table, link.Slot, entity.ID) {
+			if !r.Deleted() && max(r.CreatedAt(), r.Arrived, r.Last(link.Slot).Position) > deleted {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// precedesDelete reports whether the present op returns from a restore, and whoever has deleted an entity had seen it.
+func (d *decision) precedesDelete(entity lens.Key) bool {
+	if len(d.by.Former) == 0 {
+		return false
+	}
+	for slot, deleter := range d.claimsOf(entity.Table, d.record(entity)).all {
+		if view := deleter.View(d.lineage, d.aboutField(d.op.Key, 0)); slot == lens.DeletedSlot && d.by.GivesWayTo(deleter) && view.Saw(d.by) {
+			return true
+		}
+	}
+	return false
 }
 
 // DeletesEntity reports whether an op is the delete of an entity, which depends on the records that refer to that.

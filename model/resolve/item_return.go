@@ -97,6 +97,33 @@ func (s *step) underLaterWholes(f *compiledField, scene *array.Scene, result arr
 	return result
 }
 
+// emptyAsLastWritten adds a cell if a returning write has left a field with no items, and the last write in turn had emptied it too.
+// That one decides whether it is null, which no item can tell.
+func (s *step) emptyAsLastWritten(f *compiledField, result array.Result) {
+	if len(s.by.Former) == 0 || s.record == nil || s.logged != nil || len(result.Cell) == 0 || !hasNoItems(result.Next[result.Cell[0].Index].Value) {
+		return
+	}
+	_, steps := s.turnsAt(f)
+	last := slices.MaxFunc(steps, func(a, b *step) int { return a.by.Turn().Compare(b.by.Turn()) })
+	if last.op == nil || !s.by.GivesWayTo(last.by) {
+		return
+	}
+	for _, w := range last.op.Writes {
+		if !f.has(w.Slot) || w.Fill || !f.items.Has(s.t.Slot(w.Slot)) || !hasNoItems(w.Value.Decode()) {
+			continue
+		} else if now := f.fold(s.claims.cells)[f.index(w.Slot)]; !now.Untranslated && hasNoItems(now.Value) && encode(now.Value) != w.Value {
+			s.addCell(f, nil, &lens.Cell{Set: w.Set})
+		}
+	}
+}
+
+// hasNoItems reports whether a value is null, or an empty array or map.
+func hasNoItems(v any) bool {
+	members, isArray := v.([]any)
+	entries, isMap := v.(map[string]any)
+	return v == nil || (isArray || isMap) && len(members)+len(entries) == 0
+}
+
 // noteLaterWholes notes the slots of such values, without the values, and the last op that has written one.
 func (s *step) noteLaterWholes(f *compiledField) {
 	if !slices.ContainsFunc(f.slots, f.items.IsBeyondConvert) {

@@ -101,7 +101,9 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 	write := c.writeOf(w)
 	if f.items.Has(write.Slot) {
 		scene.Wants = s.wantsOf(f)
-		s.adopt(f, own, w, s.underLaterWholes(f, scene, f.items.Write(scene, write)))
+		result := s.underLaterWholes(f, scene, f.items.Write(scene, write))
+		s.adopt(f, own, w, result)
+		s.emptyAsLastWritten(f, result)
 	} else if result, ok := f.items.Merge(scene, write); ok && !s.isHiddenByRival(write, scene.Now, result.Next) {
 		s.adopt(f, own, w, result)
 	} else {

@@ -29,8 +29,8 @@ func (d *decision) settle(s *step) *lens.Error {
 		if !isAboutItems(settle.Conflict) {
 			d.by.First = field.Later(lost.Made(), won.Made())
 		}
-		if c.Below != (lens.Key{}) && d.by.Kept.IsLost && d.by.Kept.Before(d.by.First) {
-			d.by.First = d.by.Kept // work in another record ranks where it has returned, but it came before this keep
+		if (c.Below != (lens.Key{}) || c.ID() != settle.Conflict) && d.by.Kept.IsLost && d.by.Kept.Before(d.by.First) {
+			d.by.First = d.by.Kept // a stand-in, or work in another record, may rank later than the conflict that was kept
 		}
 		s.note.first = d.by.First
 	} else if c.Lost.Author != d.by.Author || c.Lost.Subject != d.by.Subject {
@@ -50,6 +50,7 @@ func (d *decision) settle(s *step) *lens.Error {
 
 // standIn returns the open conflict that a returning keep of hidden work means, if its own has not arisen again. A delete that returns
 // after a writer's ops meets only the last that wrote each field. To keep any of that work undeletes the record, and ends all such conflicts.
+// The writer's op from after the keep stands in too, if she had seen that, since it was made on the record that the keep had brought back.
 // The one that stands in stays open if the keep gives way.
 func (s *step) standIn() *lens.Conflict {
 	kept := s.op.Settle.Conflict
@@ -58,8 +59,12 @@ func (s *step) standIn() *lens.Conflict {
 	}
 	for i := range s.record.Conflicts {
 		c := &s.record.Conflicts[i]
-		isLaterWork := c.Lost.Op.Writer == kept.Lost.Writer && c.Lost.Op.Seq > kept.Lost.Seq && c.Lost.Author == s.by.Author
-		if isLaterWork && c.Kind == lens.Hidden && c.Item == "" && !c.Unapplied && c.Won.Op == kept.Won && s.loggedActor(&c.Lost.Stamp).First.Before(s.by.Kept) {
+		isLaterWork := c.Lost.Op.Writer == kept.Lost.Writer && c.Lost.Op.Seq > kept.Lost.Seq
+		if !isLaterWork || c.Kind != lens.Hidden || c.Item != "" || c.Unapplied || c.Won.Op != kept.Won {
+			continue
+		}
+		work := s.loggedActor(&c.Lost.Stamp)
+		if view := work.View(s.lineage, aboutSlot(0)); c.Lost.Author == s.by.Author && work.First.Before(s.by.Kept) || view.Saw(s.by) {
 			return c
 		}
 	}

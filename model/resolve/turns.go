@@ -22,11 +22,16 @@ type turns struct {
 	steps     []*step
 	// isWhole says that no step was left out, and isSure that their order and meaning are beyond doubt.
 	isWhole, isSure bool
+	// past is nil unless a lens has been amended.
+	past *pastInTurn
 }
 
 // takeTurn revises the result of a write that later ops have overtaken. resolve resolves it again, so that it leads to a given state.
 func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, resolve func(field.State) field.Result) (field.Result, []lens.Conflict) {
-	r := s.replayInTurn(f, w)
+	r := s.replayInTurn(f, w, s.followsDisorder(f, w, s.own.book))
+	if len(result.OvertakenBy) == 0 && !(r.isWhole && r.isSure) {
+		return result, nil
+	}
 	r.isWhole = r.isWhole && !s.hasForgottenAny(result.OvertakenBy)
 	// These losses do not come from the order of arrival.
 	standing := slices.DeleteFunc(slices.Clone(result.Losses), func(l field.Loss) bool {
@@ -62,6 +67,16 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 		found = append(found, s.untoldRaces(&r, &result)...)
 	}
 	return result, found
+}
+
+// followsDisorder reports whether a write from before a restore follows others that came out of turn, and depends on more than the
+// value that they left: on which figure was typed last, on an item that moved up into a gap, or on the states that a wrong lens showed.
+func (s *step) followsDisorder(f *compiledField, w *lens.Write, book field.Book) bool {
+	if !s.by.CrossesRestore() {
+		return false
+	}
+	isFound, isNews := book.Disorder(s.by)
+	return isNews && f.DependsOnOrder(f.index(w.Slot)) || isFound && s.mayCorrect(f, w)
 }
 
 // isRace reports whether a conflict of the replay is over two figures that raced.
@@ -137,10 +152,17 @@ func (s *step) untoldRivals(f *compiledField, r *turns, result *field.Result) (f
 }
 
 // replayInTurn replays a field's writes up to one of this step's.
-func (s *step) replayInTurn(f *compiledField, last *lens.Write) turns {
+// reachesBack has it start before the earlier writes that came out of turn too, as far as it can.
+func (s *step) replayInTurn(f *compiledField, last *lens.Write, reachesBack bool) turns {
 	entries, steps := s.turnsAt(f)
-	first := firstOutOfTurn(steps)
-	oldest := max(len(entries)-maxTurns, 0)
+	first, oldest := firstOutOfTurn(steps), max(len(entries)-maxTurns, 0)
+	for i := len(entries) - 1; reachesBack && i > oldest && steps[i].by.Epoch == s.by.Epoch; i-- {
+		if !steps[i].by.Turn().Before(steps[i-1].by.Turn()) {
+			continue
+		} else if earlier := firstOutOfTurn(steps[:i+1]); earlier >= oldest {
+			first = min(first, earlier)
+		}
+	}
 	r := turns{isWhole: first >= oldest}
 	first = max(first, oldest)
 	for i, bytes := len(entries)-1, 0; i >= first; i-- {
@@ -151,6 +173,7 @@ func (s *step) replayInTurn(f *compiledField, last *lens.Write) turns {
 	before := func() *claims { return s.claimsAfter(entries[:oldest], entries[oldest:first]) } // each play uses them up
 	r.steps, r.isSure = steps[first:], s.decidesAlike(f, before(), entries[first:])
 	slices.SortStableFunc(r.steps, func(a, b *step) int { return a.by.Turn().Compare(b.by.Turn()) })
+	r.past = s.pastBefore(f, entries[first:])
 	s.play(f, &r, before(), last)
 	return r
 }
@@ -177,7 +200,10 @@ func (s *step) play(f *compiledField, r *turns, trial *claims, last *lens.Write)
 		starts = append(starts, turn.note.starts...)
 	}
 	for i, turn := range r.steps {
-		turn.claims, turn.note.starts = trial, starts
+		turn.claims, turn.note.starts, turn.inTurn = trial, starts, r.past
+		if i > 0 { // a step must know every version in whose slots those before it may have left their cells
+			turn.revision = max(turn.revision, r.steps[i-1].revision)
+		}
 		isDisputed := slices.ContainsFunc(r.steps[:i], func(earlier *step) bool { return turn.by.GivesWayTo(earlier.by) })
 		if r.isSure = r.isSure && !isDisputed && !turn.writesFromNote(); turn.op == nil || turn.op.Move != nil {
 			r.isWhole = false
@@ -193,6 +219,7 @@ func (s *step) play(f *compiledField, r *turns, trial *claims, last *lens.Write)
 			}
 		}
 		trial.cells = s.t.Prune(s.key.Table, trial.cells)
+		r.past.add(f, turn)
 		r.conflicts, r.races = slices.DeleteFunc(r.conflicts, turn.retypes), slices.DeleteFunc(r.races, turn.retypes)
 		r.conflicts, r.races = append(r.conflicts, turn.effect.Opened...), append(r.races, turn.overRaces...)
 	}
@@ -207,7 +234,7 @@ func (s *step) turnsAt(f *compiledField) (entries []*entry, steps []*step) {
 		steps = append(steps, s.stepOf(s.key, nil, e))
 	}
 	own := &step{Resolver: s.Resolver, key: s.key, op: s.op, by: s.by, revision: s.revision, note: s.note}
-	own.note.blank = nil
+	own.note.blank, own.note.bases, own.note.misled = nil, slices.Clone(s.note.bases), slices.Clone(s.note.misled)
 	return entries, append(steps, own)
 }
 
@@ -251,7 +278,7 @@ func (s *step) closeDoubts(f *compiledField, r *turns) {
 			})
 		}
 		isOfField := len(c.Lost.Sets) > 0 && !slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool { return !f.has(set.Slot) })
-		if c.Kind == lens.Overwrite && isOfField && isReplayed(c.Lost.Op) && isReplayed(c.Won.Op) && !r.isRace(c.ID()) {
+		if c.Kind == lens.Overwrite && isOfField && isReplayed(c.Lost.Op) && isReplayed(c.Won.Op) && !r.isRace(c.ID()) && !r.past.doubts(c) {
 			s.close(c.ID())
 		}
 	}

@@ -33,6 +33,7 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) *val
 	write := valueWrites.Get().(*valueWrite)
 	write.step, write.field, write.write = s, f, w
 	write.Slot, write.Value, write.Increment, write.Keeps = f.index(w.Slot), w.Value.Decode(), w.Increment, s.writesFromNote()
+	write.KeepsOwn = s.op != nil && s.op.Settle != nil && s.op.Settle.Conflict.Lost == s.op.Settle.Conflict.Won
 	write.By, write.View = s.by, s.by.View(s.lineage, aboutSlot(w.Slot))
 	write.View.HasBase, write.Provisional = w.Base != "", s.op != nil && s.op.Provisional
 	write.BeforeBirth = s.claims.birth != nil && !s.by.Program && !write.View.Saw(s.claims.birth)
@@ -61,7 +62,7 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 		write.Logged = f.fold(s.cellsAfter(starts))
 	}
 	result, rivalries := f.Resolve(own.book, now, &write.Write), []lens.Conflict(nil)
-	if len(result.OvertakenBy) > 0 && s.record != nil && f != deletedField {
+	if s.record != nil && f != deletedField && (len(result.OvertakenBy) > 0 || s.followsDisorder(f, w, own.book)) {
 		result, rivalries = s.takeTurn(f, w, result, func(inTurn field.State) field.Result {
 			write.InTurn = inTurn
 			return f.Resolve(own.book, now, &write.Write)

@@ -11,7 +11,7 @@ import (
 // IsBeyondConvert reports whether a write to one of the field's slots computes its items afresh.
 func (f *Field) IsBeyondConvert(slot *lens.Slot) bool {
 	h, form := f.families[0].entrance(slot)
-	return !f.Has(slot) && !slot.IsMemory() && form >= 0 && h.Items == nil && !slices.ContainsFunc(h.From, (*lens.Slot).IsMemory)
+	return !f.Has(slot) && !slot.IsMemory() && form >= 0 && h.Items == nil
 }
 
 // Repeat makes a later op's write to such a slot again, if the result of a scene has changed that slot. The write computes

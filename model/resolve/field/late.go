@@ -18,7 +18,7 @@ func (r *resolution) giveWay() (isWhole bool) {
 	for _, c := range r.made {
 		var kept bool
 		if c.rule == "" || c.rule == schema.MergeSum {
-			kept = r.mayMake(c)
+			kept = r.mayMake(c) && !r.wasOverruled(c)
 		} else {
 			c, kept = r.withoutLaterPieces(c)
 		}

@@ -75,7 +75,7 @@ func (r *resolution) leavesGap(h *hop, base State, parts []change) bool {
 // Hers is another item even if the two are equal, or else her next change would replace her colleague's.
 func (r *resolution) refill(slot int, base, v any) (_ change, ok bool) {
 	hasMovedUp := func(c claim) bool { return c.slid && c.slot == r.slots[slot].ID && r.misses(&c) }
-	if slot != r.w.Slot || base != nil || v == nil || r.w.Keeps || r.w.By.IsLate() || !slices.ContainsFunc(r.book.claims, hasMovedUp) {
+	if slot != r.w.Slot || base != nil || v == nil || r.w.Keeps || len(r.laterClaims()) > 0 || !slices.ContainsFunc(r.book.claims, hasMovedUp) {
 		return change{}, false
 	}
 	for _, h := range r.slots[slot].route {

@@ -1,16 +1,27 @@
 package field
 
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
 // An increment says that its author meant a difference, and a recount that she meant the figure. A typed figure may mean either.
 // Among increments, both readings give a total that some order explains. They do not once it meets another figure.
 
 // figureMark stands in a book's removals for a write that gave a sum a figure. No word or member is spelled like it.
 const figureMark = "  figure"
 
-// hasRaced is the extent of such a mark if its figure has a conflict for racing another.
+// keptMark stands there for a keep of such a figure.
+const keptMark = "  kept"
+
+// hasRaced is the extent of a figure's mark if its figure has a conflict for racing another.
 const hasRaced = absentCopy + 1
 
-func (r *resolution) figureHash() uint64 {
-	return hashOf(r.slots[r.oldestForm(r.w.Slot)].ID, figureMark)
+func (r *resolution) figureHash() uint64 { return r.markHash(figureMark) }
+
+func (r *resolution) markHash(mark string) uint64 {
+	return hashOf(r.slots[r.oldestForm(r.w.Slot)].ID, mark)
 }
 
 // typesFigure reports whether the write, which is to a sum, comes from a device that has called it neither an increment nor a recount.
@@ -26,7 +37,17 @@ func (r *resolution) noteFigure() {
 			mark.extent = hasRaced
 		}
 		r.book.removed.add(mark)
+		if w.KeepsOwn {
+			r.book.removed.add(removal{hash: r.markHash(keptMark), by: w.By})
+		}
 	}
+}
+
+// wasOverruled reports whether a returning change to a sum was part of a total against which somebody has kept her figure.
+func (r *resolution) wasOverruled(c change) bool {
+	return c.rule == schema.MergeSum && len(r.w.By.Former) > 0 && slices.ContainsFunc(r.book.lastRemovals(r.markHash(keptMark)), func(keep removal) bool {
+		return r.isLater(keep.by) && r.w.SeenBy(keep.by)
+	})
 }
 
 // racesFigure reports whether the write types a figure, and the sum's last one is a colleague's that its author had not seen.

@@ -19,6 +19,8 @@ type Write struct {
 	Replaces bool
 	// Keeps says that the write brings back the lost side of a conflict.
 	Keeps bool
+	// KeepsOwn says that this conflict is a doubt, whose lost side is what its op wrote, and not a total of several ops' work.
+	KeepsOwn bool
 	// BeforeBirth says that the author had not seen the create of the record, and so saw only its own writes there.
 	BeforeBirth bool
 	// Provisional says that the author's copy is from release 0.1, which did not note who had cut a word.
@@ -114,6 +116,7 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 	r.markRivals()
 	r.updateBook()
 	r.carryClaims(later)
+	r.noteDisorder(later)
 	if result.Book = r.book; w.Logged == nil && w.InTurn == nil && !g.slots[w.Slot].Quiet {
 		result.Losses = r.finishLosses()
 		result.OutOfTurn = r.lossesOutOfTurn(wanted, later)

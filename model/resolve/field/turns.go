@@ -40,11 +40,38 @@ func (r *resolution) laterClaims() (later []claim) {
 	return later
 }
 
+// DependsOnOrder reports whether a write to a slot goes by what the book has noted of the order of earlier ones.
+func (g *Graph) DependsOnOrder(slot int) bool {
+	return g.slots[slot].rule == schema.MergeSum || slices.ContainsFunc(g.slots[slot].route, (*hop).wraps)
+}
+
+// disorderMark stands in a book's removals for a write that has returned after a later one. No word or member is spelled like it.
+const disorderMark = "  out of turn"
+
+// noteDisorder remembers such a write, which may leave no claim.
+func (r *resolution) noteDisorder(later []claim) {
+	if len(later) > 0 && len(r.w.By.Former) > 0 {
+		r.book.removed.add(removal{hash: hashOf(0, disorderMark), by: r.w.By})
+	}
+}
+
+// Disorder reports whether a write has returned out of turn in an op's epoch, and whether the op's writer has no claim from after that.
+func (b Book) Disorder(by *Actor) (isFound, isNews bool) {
+	last, ok := b.removed.last(hashOf(0, disorderMark))
+	if !ok || last.by.Epoch != by.Epoch {
+		return false, false
+	}
+	return true, !slices.ContainsFunc(b.claims, func(c claim) bool { return c.by.Op.Writer == by.Op.Writer && c.by.Position > last.by.Position })
+}
+
 // carryClaims moves each later claim on a value to the value that its op would have left, had the write come in its turn.
+// It puts back a later share that the write has ended, since the next late write finds by those claims that it has been overtaken.
 func (r *resolution) carryClaims(later []claim) {
 	for _, c := range later {
 		if slot := r.Index(c.slot); c.kind <= side && !r.w.Keeps && !r.after.stands(&c) {
 			c.value = r.after.raw(slot)
+			r.book.claims = append(r.book.claims, c)
+		} else if c.kind == share && !r.w.Keeps && r.ends(&c, &r.after, r.made) {
 			r.book.claims = append(r.book.claims, c)
 		}
 	}

@@ -1,0 +1,17 @@
+# A restore puts stale words into a text that started from a formula
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** A report followed the fault. Bo corrected that to "gas leak", and Ana made the report "gas leak repaired". She returned first, and it read "no leak found repaired". Sets, arrays and maps went wrong alike.
+
+**Cause.** The formula is evaluated for a write from before a restore, and here gave the backup's value. Only an increment was held until it gave the author's base.
+
+**Fix.** Every write that is merged with the formula's value is held so, unless an amendment or a rejected edit of the record may explain the difference for good.
+
+**What else was weighed.** The base of a write that had been applied could stand for the formula, with no hold. But a base may have a rejected edit in it, which would then be stored in silence, and a pending write would still need the hold.
+
+**A wrong step.** The first fix spared any write that followed a rejection. A held edit counts as one, so each write was let through when it was first tried again, and 14 of 652 random stories stayed wrong. Only a rejection that is no hold counts now.
+
+**Test.** "a text keeps its start if an earlier change to its formula's input returns last" in `lab/bugs/order-of-return.test.js`.
+
+**Cost.** If the edit that gave the formula its value never returns, as one over HTTP does not, the write stays held until it is retried or applied. Its user is told.
