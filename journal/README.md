@@ -403,3 +403,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Seed 7000495 of the law of a record's life](tracing-seed-7000495.md)
 - [Handovers among full nodes](handovers-among-full-nodes.md)
 - [What an amendment costs a full cluster](a-rollback-under-load.md)
+- [Replaying the writes that follow one which returned out of turn](replays-after-disorder.md)

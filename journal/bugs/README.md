@@ -1923,3 +1923,15 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restored Go form of a job that had left dropped the removal of an entry, or wiped an array](restored-go-form-of-a-departed-job-drops-a-removal.md)
 - [A restored SDK form wrote to the template that it had copied from](restored-sdk-form-writes-to-its-template.md)
 - [Kotlin's and Swift's `create` of a live id left out a null or an empty list, untold](typed-create-of-a-live-id-keeps-a-null.md)
+- [A restore adds an earlier increment to a figure that was kept](restore-adds-an-earlier-increment-to-a-figure-that-was-kept.md)
+- [A restore and an amendment bring back a removed member](restore-and-amendment-bring-back-a-removed-member.md)
+- [A restore brings back a deleted entity](restore-brings-back-a-deleted-entity.md)
+- [A restore deletes a job that was kept and then worked on](restore-deletes-a-job-that-was-kept-and-then-worked-on.md)
+- [A restore drops the conflict over two typed figures](restore-drops-the-conflict-over-two-typed-figures.md)
+- [A restore lets an old app wipe an item of a wrapped list](restore-lets-an-old-app-wipe-an-item-of-a-wrapped-list.md)
+- [A restore loses an increment that returns before two recounts](restore-loses-an-increment-that-returns-before-two-recounts.md)
+- [A restore puts stale words into a text that started from a formula](restore-puts-stale-words-into-a-text-that-started-from-a-formula.md)
+- [A restore rejects the move of a job that was later deleted and restored](restore-rejects-the-move-of-a-job-that-was-later-deleted-and-restored.md)
+- [A restore that loses a migration wipes a sum](restore-that-loses-a-migration-wipes-a-sum.md)
+- [A restore turns a cleared array into an empty one](restore-turns-a-cleared-array-into-an-empty-one.md)
+- [A restore undoes an old app's write to a field that became child rows](restore-undoes-an-old-apps-write-to-a-field-that-became-child-rows.md)
