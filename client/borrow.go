@@ -74,7 +74,9 @@ func (c *Client) borrow(ctx context.Context, u *Upload) bool {
 	refusal := ErrNotArrived
 	for _, s := range c.lenders(u.Space) {
 		d := s.startDownload(ctx, u.file())
-		d.seen = u.Seen[s.name]
+		if d.seen = u.Seen[s.name]; s.name != u.Space {
+			d.skipStart()
+		}
 		err := d.resume()
 		if err == nil && s.name != u.Space {
 			return c.keepBorrowed(d, u.key())
@@ -111,10 +113,10 @@ func (c *Client) lenders(first string) []*Space {
 	return spaces
 }
 
-// keepBorrowed stores the file of an upload. It reports false if the client has disconnected meanwhile.
+// keepBorrowed stores the file of an upload. It reports false if the client has disconnected meanwhile, or its link has failed.
 func (c *Client) keepBorrowed(d *fileDownload, key string) bool {
 	defer d.Close()
-	err := c.storeFile(d, func(f *keptFile) error {
+	err := d.store(func(f *keptFile) error {
 		if c.uploads[key] == nil {
 			return errors.New("the upload has been given up")
 		} else if d.space.followed {
@@ -123,7 +125,7 @@ func (c *Client) keepBorrowed(d *fileDownload, key string) bool {
 		f.MediaType = d.file.MediaType
 		return nil
 	})
-	if d.ctx.Err() != nil {
+	if d.ctx.Err() != nil || d.isCut {
 		return false
 	} else if err != nil {
 		c.endUpload(key, err)

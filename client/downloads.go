@@ -29,12 +29,11 @@ var ErrNotArrived = errors.New("the file has not arrived")
 // downloadPatience is how long a download may bring nothing before it goes on at another node.
 const downloadPatience = 15 * time.Second
 
-const (
-	// outagePatience is how long after its last bytes a download goes on trying. It would otherwise lose them at each break of its link.
-	outagePatience = time.Minute
-	// outagePause is the wait once every node has failed.
-	outagePause = 250 * time.Millisecond
-)
+// outagePatience is how long after its last bytes a download goes on trying. It would otherwise fail at each break of its link.
+var outagePatience = time.Minute
+
+// outagePause is the wait once every node has failed.
+const outagePause = 250 * time.Millisecond
 
 // OpenFile returns a file of the space, from the device or else from the server. A file of a space that is followed then stays in the cache:
 // see [Config.FileCacheBytes]. A read fails rather than give other bytes than the reference names. ctx covers the reads too.
@@ -45,14 +44,17 @@ func (s *Space) OpenFile(ctx context.Context, ref string) (io.ReadCloser, error)
 	} else if local := s.client.openLocal(file); local != nil {
 		return local, nil
 	}
-	d := s.startDownload(ctx, file)
-	if err := d.resume(); err != nil || !locked(s.client, &s.followed) {
+	d, isFollowed := s.startDownload(ctx, file), locked(s.client, &s.followed)
+	if isFollowed {
+		d.skipStart()
+	}
+	if err := d.resume(); err != nil || !isFollowed {
 		return d.orError(err)
 	}
 	defer d.Close()
-	err = s.client.storeFile(d, func(f *keptFile) error {
+	err = d.store(func(f *keptFile) error {
 		if !s.followed {
-			return errors.New("the space has been left")
+			return errSpaceLeft
 		}
 		f.Spaces, f.MediaType = withName(f.Spaces, s.name), file.MediaType
 		return nil
@@ -129,6 +131,10 @@ type fileDownload struct {
 	failures int       // since the last bytes came
 	heard    time.Time // when those came
 	failure  error
+	// isCut says that the failure is the link's or the context's, and ignoresRange that an answer began with the first byte again.
+	isCut, ignoresRange bool
+	// start is nil unless the device has the first bytes, which count as received.
+	start io.ReadCloser
 
 	body  io.ReadCloser
 	abort *time.Timer // ends the request if it stalls
@@ -150,7 +156,12 @@ func (d *fileDownload) resume() error {
 	urls := d.space.client.config.Network.URLs
 	for {
 		isFinal, err := d.request(httpURL(urls[d.node%len(urls)]))
-		if err == nil || isFinal || d.hasGivenUp() {
+		if err == nil || isFinal {
+			return err
+		} else if d.hasGivenUp() {
+			if d.isCut = !d.ignoresRange; d.ignoresRange {
+				d.forgetStart()
+			}
 			return err
 		}
 	}
@@ -195,6 +206,7 @@ func (d *fileDownload) request(node string) (isFinal bool, _ error) {
 	} else if d.body = response.Body; response.StatusCode == wanted {
 		return false, nil
 	}
+	d.ignoresRange = response.StatusCode == http.StatusOK
 	_, refusal, err := answerOf(response)
 	if refusal != nil && refusal.Code == "not_arrived" {
 		return true, ErrNotArrived
@@ -217,7 +229,7 @@ func (d *fileDownload) Read(b []byte) (int, error) {
 			d.failures, d.heard = 0, time.Now()
 			return n, nil
 		} else if err != nil && d.hasGivenUp() {
-			d.failure = fmt.Errorf("the download was cut off: %v", err)
+			d.failure, d.isCut = fmt.Errorf("the download was cut off: %v", err), true
 		} else if err != nil {
 			d.failure = d.resume()
 		}
@@ -239,7 +251,9 @@ func (d *fileDownload) endRequest() {
 }
 
 func (d *fileDownload) Close() error {
-	d.endRequest()
+	if d.endRequest(); d.start != nil {
+		_ = d.start.Close() // it has only been read
+	}
 	d.http.CloseIdleConnections()
 	d.failure = cmp.Or(d.failure, io.ErrClosedPipe)
 	return nil

@@ -29,3 +29,10 @@ func NeverPack() (restore func()) {
 	manyRecords, spillBytes = 1<<30, 1<<30
 	return func() { manyRecords, spillBytes = records, bytes }
 }
+
+// NoPatience has downloads give up once every node has failed, until its result is called. No other test may run meanwhile.
+func NoPatience() (restore func()) {
+	patience := outagePatience
+	outagePatience = 0
+	return func() { outagePatience = patience }
+}

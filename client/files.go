@@ -39,6 +39,8 @@ type keptFile struct {
 	Adders []string `json:"adders,omitempty"`
 	// Spaces are those that have had it on the server, and whose readers may see it. They may have lost it since.
 	Spaces []string `json:"spaces,omitempty"`
+	// StartOf is the hash of the file whose first bytes it has, if it is what a download had brought when that was cut off.
+	StartOf string `json:"startOf,omitempty"`
 	// Used is when it was last opened, in Unix milliseconds. It is stored only with other changes.
 	Used int64 `json:"used"`
 }
@@ -267,6 +269,7 @@ func (c *Client) eraseFile(space, hash string) {
 	if f := c.kept[hash]; f != nil {
 		c.release(f, space)
 	}
+	c.dropStartsOf(hash, "")
 }
 
 // release deletes a file, unless there is another reason for it than one space.
