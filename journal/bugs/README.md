@@ -1935,3 +1935,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore that loses a migration wipes a sum](restore-that-loses-a-migration-wipes-a-sum.md)
 - [A restore turns a cleared array into an empty one](restore-turns-a-cleared-array-into-an-empty-one.md)
 - [A restore undoes an old app's write to a field that became child rows](restore-undoes-an-old-apps-write-to-a-field-that-became-child-rows.md)
+- [A typed figure does not race the figure that a record was created with](a-first-creates-figure-has-no-rivals.md)

@@ -315,7 +315,7 @@ func (j *jobJudge) judgeRace(d *deed, hasChanged bool, book *verdictBook) {
 	default:
 		return
 	}
-	j.racing, j.surelyRaces = d, isSure && !last.isCreate // a first create gives no figure, and a second is in doubt on another ground
+	j.racing, j.surelyRaces = d, isSure
 	book.allow(d, d)
 	law(!isSure || book.isTold(d, d), doubtsAreTold, d.key, "races", last.key)
 }

@@ -36,7 +36,9 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) *val
 	write.KeepsOwn = s.op != nil && s.op.Settle != nil && s.op.Settle.Conflict.Lost == s.op.Settle.Conflict.Won
 	write.By, write.View = s.by, s.by.View(s.lineage, aboutSlot(w.Slot))
 	write.View.HasBase, write.Provisional = w.Base != "", s.op != nil && s.op.Provisional
-	write.BeforeBirth = s.claims.birth != nil && !s.by.Program && !write.View.Saw(s.claims.birth)
+	if birth := s.claims.birth; birth != nil && !s.by.Program && !write.View.Saw(birth) {
+		write.UnseenBirth = birth
+	}
 	if w.Base != "" {
 		write.Base = w.Base.Apply(w.Value).Decode()
 	} else if !s.racesBirth() {

@@ -60,17 +60,25 @@ func (r *resolution) racesFigure() bool {
 	} else if r.retypedFigure() != nil {
 		return true
 	}
+	isMissed := func(by *Actor) bool { return by.IsColleague(r.w.By) && !r.w.View.Saw(by) && !r.w.SeenBy(by) }
 	figures := &r.book.removed
 	for place := figures.find(r.figureHash()); place >= 0; place = figures.before(place) {
-		if by := figures.list[place].by; !by.IsColleague(r.w.By) {
-			break
-		} else if !r.w.View.Saw(by) && !r.w.SeenBy(by) {
+		if by := figures.list[place].by; isMissed(by) {
 			return true
-		} else if !by.IsLate() {
-			break
+		} else if !by.IsColleague(r.w.By) || !by.IsLate() {
+			return false
 		}
 	}
-	return false
+	return r.w.UnseenBirth != nil && isMissed(r.w.UnseenBirth) && r.wasBornWithFigure()
+}
+
+// wasBornWithFigure reports whether the record's create gave the sum a figure, for which it leaves no mark.
+func (r *resolution) wasBornWithFigure() bool {
+	first, slot := r.now, r.w.Slot
+	if i := r.tallyOf(slot); i >= 0 {
+		first = r.stateAt(r.book.tallies[i].additions.all(), 0)
+	}
+	return first[slot].Value != nil && !equal(first[slot].Value, r.initial[slot].Value)
 }
 
 // retypedFigure returns the op of the sum's last figure, if that has raced another, and its author types this one before she has heard of that.

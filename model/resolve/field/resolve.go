@@ -21,8 +21,8 @@ type Write struct {
 	Keeps bool
 	// KeepsOwn says that this conflict is a doubt, whose lost side is what its op wrote, and not a total of several ops' work.
 	KeepsOwn bool
-	// BeforeBirth says that the author had not seen the create of the record, and so saw only its own writes there.
-	BeforeBirth bool
+	// UnseenBirth, unless it is nil, is the create of the record. The author had not seen it, and so saw only its own writes there.
+	UnseenBirth *Actor
 	// Provisional says that the author's copy is from release 0.1, which did not note who had cut a word.
 	Provisional bool
 

@@ -186,7 +186,7 @@ func (r *resolution) isExplained(additions journal[addition], unshown int) bool 
 		cursor, own = r.readAcrossRestore(additions.all())
 	}
 	shown := r.stateAt(additions.all(), cursor)
-	if w.BeforeBirth {
+	if w.UnseenBirth != nil {
 		shown = r.initial
 	}
 	mine := lens.Numbered{Writer: w.By.Op.Writer, Seq: w.By.Op.Seq}

@@ -108,7 +108,8 @@ vectors:
     - ana v1 creates c/fixed: {n: 7}
     - v1 compares: [{lost: {n: 7}, won: {n: 12}}]
     - ana v1 updates c/fixed: {n: 8}
-    - conflicts: []
+    - v1 compares: [{lost: {n: 8}, won: {n: 13}}]
+    - open conflicts: [v1 n over v1 n]
     - v1 reads c/fixed: {n: 13}
 ---
 about: a whole copy of unknown age

@@ -281,3 +281,32 @@ vectors:
     - amend: {version: 2, steps: [{convert: c, from: [cm], to: {m: number}, up: {m: cm / 100.0}, down: {cm: m * 100.0}}]}
     - v1 reads: {cm: 400}
     - open conflicts: []
+---
+about: The figure of a sum came with a create that a colleague had not seen.
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
+given:
+  - bo starts a backlog
+  - ana v1 creates: {n: 500}
+vectors:
+  the conflict of a second create offers its backlog's last figure:
+    - bo v1 creates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 800}}]
+    - bo v1 updates: {n: 310}
+    - v1 compares: [{lost: {n: 310}, won: {n: 810}}]
+    - open conflicts: [v1 n over v1 n]
+    - ana keeps the lost side
+    - v1 reads: {n: 310}
+  a figure that is typed after a second create races it, whatever increments have followed:
+    - ana v1 increments: {n: 1}
+    - bo v1 creates: {}
+    - bo v1 updates: {n: 300}
+    - v1 compares: [{lost: {n: 300}, won: {n: 801}}]
+    - bo v1 updates: {n: 310}
+    - v1 compares: [{lost: {n: 310}, won: {n: 811}}]
+    - open conflicts: [v1 n over v1 n]
+  an increment after a second create does not:
+    - bo v1 creates: {}
+    - bo v1 increments: {n: 5}
+    - conflicts: []
+    - v1 reads: {n: 505}
