@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func TestADeviceWithAPartOpensTheFilesOfItsOwnJobsAlone(t *testing.T) {
@@ -144,5 +147,45 @@ func TestAReferenceThatSheCopiedWhileSheHeldItsJobGetsItsFile(t *testing.T) {
 			reader, _ := y.user("reader", crewB)
 			y.hasFile(reader.Space(crewB), y.drawing, y.content)
 		})
+	}
+}
+
+func TestAFileThatOnlySheHasSentNeedsNoOtherProof(t *testing.T) {
+	y := newYard(t)
+	y.content = photo(2, 5000)
+	whole, all := y.user("dee", crewA) // such an upload leaves no proof, nor did any under release 0.4
+	y.drawing = must.Get(whole.AddFile(bytes.NewReader(y.content), "image/jpeg"))
+	must.Get(all.Update(jobs, "first", fields{"recall": y.drawing}))
+	y.deliver(whole)
+	must.Get(all.Update(jobs, "first", fields{"recall": nil}))
+	y.syncsOnce(whole)
+
+	dee, hers := y.technician("dee")
+	must.Get(hers.Create(jobs, "second", fields{"tech": "bo", "recall": y.drawing}))
+	if y.deliver(dee); !y.fetches("bo") {
+		t.Error("Bo does not get her photo")
+	}
+}
+
+func TestAProgramThatSavesBackADoubtedReferenceDoesNotVouchForIt(t *testing.T) {
+	y := newYard(t)
+	y.reassign()
+	y.syncsOnce(y.ana)
+	must.Get(y.hers.Create(jobs, "kept", fields{"tech": "ana", "recall": y.drawing}))
+	y.deliver(y.ana)
+	erp, seq := admin.New(y.admin.URLs[0], y.sign(auth.Grant{Subject: "erp", Read: []string{crewA}, Write: []string{crewA}})), uint64(0)
+	save := func(recall any) {
+		seq++
+		op := lens.NamedOp{Op: "update", Collection: jobs, ID: "kept", Set: fields{"tech": "ana", "recall": recall}}
+		if v := must.Get(erp.Submit(y.ctx, crewA, model.Edits{Version: 1, Writer: "erp", Edits: []model.Edit{{Seq: seq, Ops: []lens.NamedOp{op}}}}))[0]; v.Code != "" {
+			t.Fatal(v.Reason)
+		}
+	}
+	if save(y.drawing); y.fetches("ana") {
+		t.Error("she gets the file, although the program has changed nothing")
+	}
+	save(nil)
+	if save(y.drawing); !y.fetches("ana") {
+		t.Error("the program's own reference gives her no file")
 	}
 }

@@ -27,7 +27,7 @@ What can be closed is the case of somebody who never held a record with the file
 3. **A cursor.** That request is allowed if one of her records named the file when she wrote the reference. In the same space the doubt has that cursor, so the apps of 0.4 need nothing. For another space, the device keeps its cursors with the upload, and sends one.
 
 The first plan had the guard search her part at each such edit. That would hold the space while it read, so the search waits until she asks, runs on a view, and is charged to her.
-The second kept her claims with the doubt, so that a colleague's fetch could settle it. That proved needless, since her own device always comes first.
+The second kept her claims with the doubt, so that a colleague's fetch could settle it. That seemed needless, since her own device always comes first. It [does not after a hold or a restore](bugs/doubt-that-nobody-could-end.md), so it has been built after all.
 We first meant to ask for bytes only from a subject with a doubt. But an edit that is held is applied long after its upload, and its doubt could then never end.
 
 A new photo is not doubted, since its edit comes before the space has a row for it. So a reference that is written before anybody has offered the file is believed.
@@ -42,3 +42,7 @@ In a space with scopes, each reference that an edit adds costs one or two reads 
 - A changed app can claim an older cursor, and so fetch what its user could have fetched then. No server can tell that from the honest copy.
 - Doubts do not follow a record to another space, and an edit that follows its record is not doubted. Her device uploads to the space to which it sent the edit, so the proof would be made there, and that space may collect the file before anybody asks. A doubt that could never end would withhold honest photos, which we judged the worse. The design to try is to have the chore that copies a file copy its proofs too.
 - The SDK of 0.4 gives no cursor, so its copy to another space still fails, and says so.
+
+**Review.** A model that had not written this tried it on real nodes, with the SDKs of 0.4 and 0.5. Photos and copied references arrived after a reassignment, a move, a rolling upgrade of three nodes and a change of user on a shared tablet, as did a duplicate of 9 MB and photos after a restore.
+A bare hash, an item, a conflict, a handover, a colleague's copy, a child below a delete and made-up cursors gave no file of another's. It found [doubts that never ended](bugs/doubt-that-nobody-could-end.md), and [one that ended too easily](bugs/saving-back-ends-a-doubt.md).
+One find is open. In a space that has ever been restored, a cursor of any other epoch is taken for one of the lost history, so a newcomer to a crew can fetch the files of its former jobs. To pass over the steps since the restore would refuse honest copies, since an office repeats its lost assignments as new steps. It would also leave the older jobs open.

@@ -1936,3 +1936,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore turns a cleared array into an empty one](restore-turns-a-cleared-array-into-an-empty-one.md)
 - [A restore undoes an old app's write to a field that became child rows](restore-undoes-an-old-apps-write-to-a-field-that-became-child-rows.md)
 - [A typed figure does not race the figure that a record was created with](a-first-creates-figure-has-no-rivals.md)
+- [An honest reference stayed doubted, so colleagues never got its file](doubt-that-nobody-could-end.md)
+- [A quiet space refused work from before its scopes](quiet-space-refuses-work-from-before-the-scopes.md)
+- [After a restore, the assignment that offline work awaited had it refused](repeated-assignment-refuses-offline-work.md)
+- [A program that saved a record back gave a kept reference its file](saving-back-ends-a-doubt.md)

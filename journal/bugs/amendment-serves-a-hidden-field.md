@@ -12,3 +12,5 @@ Rules that differ end it, since they can name the field. The same rules do not, 
 **Test.** Four cases of `TestWhatHasBeenHiddenStaysHidden` in `model/rules`.
 
 **Cost.** Compiling the scopes repeats that closure once for each such amendment. To show the field, an operator must publish a changed file.
+
+**Review.** A model that had not written this played it on a real node. The stored total stayed hidden after the amendment, after the same rules were sent again, and under a new version with a formula that reads it. Rules of that version, which left it out, served it, as the guide says.

@@ -12,3 +12,5 @@
 The last replaces a test that demanded the trust, and `TestARestoreThatHasForgottenHerStillTakesHerWork` now demands a refusal where it demanded trust.
 
 **Cost.** Honest work of which the server has no trace is held or refused, and kept, until an admin applies it.
+
+**Review.** A model that had not written this lost an assignment in a restore, on real nodes. Confirmed work on the job, on a child and on a nested item was applied once the assignment returned or was repeated, and so was offline work once it returned. [Offline work whose assignment was repeated](repeated-assignment-refuses-offline-work.md) was not. Across the upgrade, with the SDKs of 0.3 and 0.4, work was applied after a reassignment, a wider token, a first sync by another device, and new or changed scopes, except [in a quiet space](quiet-space-refuses-work-from-before-the-scopes.md). The two changed tests refuse all that they refused before, and more.

@@ -13,3 +13,5 @@ A new index cannot tell whether a child has left and come back with its parent, 
 **Tests.** `TestADownloadThatGoesBackToAnOlderIndexLacksNoChildren`. `TestDownloadsThatOutlastTheirIndexesAgreeWithAFilterOfTheWhole` had one replica, so its indexes only ever got newer. It now plays each history with two as well. In a trial of 100 such histories, 9 failed without the fix.
 
 **Cost.** Such a download may bring those children twice.
+
+**Review.** A model that had not written this read it, and played random histories of scoped devices on three real nodes, with faults, splits and brief connections. Every device ended with the records that the rules give it. The changed test still plays all that it did with one leader.

@@ -17,3 +17,5 @@
 **What is left.** If it is Bo's job that moves, and takes the part with it, the new space has nothing of her job, and still refuses. Only the first space can tell. Late edits are carried in batches without asking it, so that needs a new question between nodes after a refusal.
 
 A first download from a node whose disk is full leaves no lease either, since nothing can be stored. To hold the download back would stop the reads that such a node is promised to serve, and to believe her later word would let a newcomer change what her crew once had. Neither was done.
+
+**Review.** A model that had not written this read it, and found nothing. On three real nodes, a connected device with the whole space got each live change throughout a rolling upgrade from 0.4, and offline work on reassigned jobs was applied at each step.

@@ -16,3 +16,5 @@
 **Test.** "a sweep that release 0.3 makes of a later store leaves nothing behind" in `js/client/test/storage/sweeps.test.ts`. The story above, with the real SDK of 0.3, now leaves no copy.
 
 **Cost.** One more statement in a commit that erases. A store to which this happened under release 0.4 is not mended.
+
+**Review.** A model that had not written the trigger read each place that deletes a mark. A commit deletes its marks before it puts its rows, so the trigger cannot take a row that is written anew. It was not tried on other drivers, or on a full disk.

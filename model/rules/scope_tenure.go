@@ -32,7 +32,8 @@ type Leases map[uint64]Lease
 // The keys of the leases for a token that holds all of a space, while the rules have scopes and before they have had any.
 const WholeSpace, BeforeScopes uint64 = 0, 2
 
-// BeforeLeases is the key of a lease which says that she came under a release that gave none. It has the position at which that ended.
+// BeforeLeases is the key of a lease which says that she came under a release that gave none. It has the position at which that ended,
+// and a time by which she had come.
 const BeforeLeases uint64 = 4
 
 // LeaseKeys returns those of the token's labels.
@@ -215,6 +216,9 @@ func (p *past) leaseUnder(s formerScopes, l Label, present []Label) Lease {
 func (g *Guard) past() past {
 	p := past{leases: g.Tenures.Leases()}
 	p.met, p.metBy = g.Tenures.Met()
+	if before, cameBefore := p.leases[BeforeLeases]; cameBefore {
+		p.metBy = min(p.metBy, before.Until)
+	}
 	return p
 }
 

@@ -21,8 +21,8 @@ func (s *Service) OpenFor(ctx context.Context, grant *auth.Grant, account *budge
 		return content, size, err
 	}
 	answer, err := s.mayFetch(ctx, grant, account, question{name, hash}, seen)
-	if answer.IsProof {
-		_, err = call(ctx, s, name, proofMethod, proof{name, hash, grant.Subject})
+	for i := 0; err == nil && i < len(answer.Provers); i++ {
+		_, err = call(ctx, s, name, proofMethod, proof{name, hash, answer.Provers[i]})
 	}
 	if err != nil || !answer.May {
 		_ = content.Close() // it has not been read

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -112,4 +113,58 @@ func TestAPartsWorkAwaitsItsLostAssignment(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPartsOfflineWorkIsAppliedOnceAProgramRepeatsItsAssignment(t *testing.T) {
+	t.Parallel()
+	for _, op := range []string{"update", "create"} {
+		t.Run(op, func(t *testing.T) {
+			t.Parallel()
+			f, scopes := newFirmWithAContractor(t)
+			f.mustDo("office1", "", fields{"inspector": contractor})
+			f.sync(f.tabletOf(contractor))
+			must.Get(f.tabletOf(contractor).Space(north).Update("inspections", "job", fields{"notes": "done"}))
+			fresh := f.restored(t)
+			must.Get(fresh.PublishRules(fresh.ctx, scopes))
+			fresh.sync(fresh.tabletOf(contractor))
+			fresh.write(north, "desk", edit(1, op, "job", fields{"title": "Pump", "inspector": contractor}))
+			if reason, job := fresh.awaitVerdict(), fmt.Sprint(fresh.job()); reason != "" || !strings.Contains(job, "done") {
+				t.Errorf("her edit gets %q, and the job is %s", reason, job)
+			}
+		})
+	}
+}
+
+// deliver has a device send its edits and its files.
+func (f *firm) deliver(c *client.Client) {
+	c.Connect()
+	defer c.Disconnect()
+	must.Do(f.t, c.Sync(f.ctx))
+	f.eventually("its uploads are over", func() bool { return len(c.Uploads()) == 0 })
+}
+
+func TestAReferenceThatAPartHasCopiedStillGivesItsFileAfterARestore(t *testing.T) {
+	t.Parallel()
+	f, scopes := newFirmWithAContractor(t)
+	drawing := must.Get(f.tabletOf("office1").AddFile(bytes.NewReader([]byte("The drawing")), "text/plain"))
+	f.mustDo("office1", "", fields{"inspector": contractor, "notes": drawing})
+	f.deliver(f.tabletOf("office1"))
+	hers := f.tabletOf(contractor)
+	f.sync(hers)
+	f.backup = f.backUp()
+	must.Get(hers.Space(north).Create("inspections", "follow-up", fields{"title": "Valve", "inspector": colleague, "notes": drawing}))
+	f.deliver(hers)
+
+	fresh := f.restored(t)
+	must.Get(fresh.PublishRules(fresh.ctx, scopes))
+	fresh.eventually("her edit has returned", func() bool {
+		fresh.sync(fresh.tabletOf(contractor))
+		return len(must.Get(fresh.AllRecords(fresh.ctx, north, "inspections", 1))) == 2
+	})
+	fresh.storages[colleague] = client.NewMemory()
+	his := fresh.tabletOf(colleague)
+	fresh.sync(his)
+	file, err := his.Space(north).OpenFile(fresh.ctx, drawing)
+	must.Do(t, err)
+	must.Do(t, file.Close())
 }

@@ -40,8 +40,8 @@ rules:
 `
 )
 
-// contractor is the one user who holds only a part of each space.
-const contractor = "dee"
+// These are the users who hold only a part of each space.
+const contractor, colleague = "dee", "eli"
 
 var crews = []string{north, south, east}
 
@@ -79,7 +79,7 @@ func (f *firm) tabletOf(name string) *client.Client {
 			spaces = []string{space}
 		}
 		token := f.key.sign(auth.Grant{Subject: name, Read: spaces, Write: spaces})
-		if name == contractor {
+		if name == contractor || name == colleague {
 			token = f.key.sign(auth.Grant{Subject: name, WritePart: spaces})
 		}
 		c := must.Get(client.Open(client.Config{

@@ -43,6 +43,14 @@ func (n *Node) OpenSince(gate Gate) uint64 {
 	return m.Upgraded + uint64(gateSlack.Milliseconds())
 }
 
+// UpgradedAt returns a time, in Unix milliseconds, by which every node had a gate's protocol. It is 0 if none is known.
+func (n *Node) UpgradedAt(gate Gate) uint64 {
+	if m := n.layout.Load(); m != nil && m.Protocol >= gate.Protocol {
+		return m.Upgraded
+	}
+	return 0
+}
+
 // speaks fails if a map says that the cluster has moved beyond this release. An older map is no obstacle: what any release has stored
 // opens, and a node that is too old to run beside this one is refused when the two meet.
 func (n *Node) speaks(m *placement.Map) error {

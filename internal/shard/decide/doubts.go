@@ -35,7 +35,7 @@ func (w *work) noteFiles(e *edit, effects []lens.Effect) {
 // doubtFile doubts one file of a step, unless that has only kept it or carried it from a record which is beyond doubt.
 func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash string) {
 	w.reply.Work += budget.Ops(1)
-	if files.Read(w.tx.View, hash).Generation == 0 || files.IsProved(w.tx.View, hash, w.request.Subject) {
+	if row := files.Read(w.tx.View, hash); row.Generation == 0 || row.WasSentBy(w.request.Subject) || files.IsProved(w.tx.View, hash, w.request.Subject) {
 		return
 	} else if w.config.MayDoubtFiles != nil && !w.config.MayDoubtFiles() {
 		return
@@ -46,20 +46,26 @@ func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash stri
 	mayBeTyped := step.Op != nil && len(step.Op.Writes) > 0 || strings.Contains(e.body, hash)
 	if (mayBeTyped || len(isDoubted) > 0) && !slices.ContainsFunc(sources, isKnown) {
 		doubt := files.Doubt{Record: step.Key, Subject: w.request.Subject, Seen: w.edit.Ops[0].Seen.Cursor}
-		doubt.Put(w.tx, hash)
+		doubt.Put(w.tx, hash, w.request.Claims)
 	}
 }
 
 // vouchForFiles ends a record's doubts about the references that a write adds to it, if its writer may fetch any file or has proved those.
+// A program that saves back a whole record, as it has read that, adds none.
 func (w *work) vouchForFiles(record lens.Key, write *lens.Write, mayFetchAll bool) {
-	hashes := schema.HashesOfRefs(string(write.Value))
-	var had files.Mentions
-	if len(hashes) > 0 && write.Base != "" {
-		had = files.Mentions{}.Add(string(write.Base.Apply(write.Value)))
-	}
-	for _, hash := range hashes {
-		if _, isKept := had[hash]; !isKept && (mayFetchAll || files.IsProved(w.tx.View, hash, w.request.Subject)) {
+	for _, hash := range schema.HashesOfRefs(string(write.Value)) {
+		mayVouch := mayFetchAll || files.IsProved(w.tx.View, hash, w.request.Subject)
+		if mayVouch && len(files.ReadDoubts(w.tx.View, hash, record)) > 0 && !w.onlyKeeps(record, write, hash) {
 			files.EndDoubts(w.tx, hash, record)
 		}
 	}
+}
+
+// onlyKeeps reports whether a write's field had a hash already: as its author saw it, or else as it is.
+func (w *work) onlyKeeps(key lens.Key, write *lens.Write, hash string) bool {
+	if write.Base != "" {
+		return strings.Contains(string(write.Base.Apply(write.Value)), hash)
+	}
+	record := w.marks.Cells(key)
+	return record.Exists() && record.Last(write.Slot) != nil && strings.Contains(string(record.Last(write.Slot).Value), hash)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -309,8 +310,11 @@ func (w *work) noteHandovers() {
 		return
 	}
 	relabelled := map[lens.Key]bool{}
+	isNew := func(op *lens.Op) bool { // a create may also meet a record, as an import's does
+		return op.Create && (!w.marks.Exists(op.Key) || w.marks.Cells(op.Key).CreatedAt() == w.stamp.Position)
+	}
 	for i := range w.edit.Ops {
-		if op := &w.edit.Ops[i]; !op.Create && w.book.Scopes.Relabels(op) {
+		if op := &w.edit.Ops[i]; w.book.Scopes.Relabels(op) && !isNew(op) {
 			relabelled[op.Key] = true
 		}
 	}
@@ -408,7 +412,8 @@ func HeldAfar(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 func (k *Kept) Again(space string, t *lens.Translator, release bool, first ...lens.Op) Run {
 	run := Run{Redo: &Redo{Position: k.Position, Epoch: k.Epoch, Held: release, Via: k.Via}}
 	if release {
-		run.Redo.Revision, run.Redo.WasRefused = t.Catalog().Revision(), k.Code == lens.RuleRefused
+		// What the guard of scopes waits for is an assignment, and an office can repeat that only as new work.
+		run.Redo.Revision, run.Redo.WasRefused = t.Catalog().Revision(), k.Code == lens.RuleRefused && rules.Named(k.Code, k.Reason) != rules.ScopeGuard
 	}
 	run.Space, run.Writer, run.Seq, run.Version = space, k.Writer, k.Seq, k.Version
 	run.Fingerprint, run.Edits = t.Catalog().Version(k.Version).Fingerprint, wire.MakeEdits(k.Body)

@@ -64,7 +64,7 @@ func droppedLeases(leases rules.Leases, keys []uint64, now time.Time) []uint64 {
 func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (bool, error) {
 	now := d.config.Now()
 	return true, d.config.Leader.DoRegardless(ctx, shard, r.Space, func(tx *lead.Tx) error {
-		leases, _ := openLeases(tx, r.Subject, readStanding(tx, r.Subject).met != 0, now)
+		leases, _ := openLeases(tx, r.Subject, readStanding(tx, r.Subject).met != 0, d.config.endOfNoLeases(tx, now))
 		first := rules.Lease{Position: r.Head, Revision: r.Revision}
 		if _, cameBefore := leases[rules.BeforeLeases]; cameBefore && len(leases) == 1 { // she may have had these labels all along
 			first = rules.Lease{}
@@ -95,17 +95,28 @@ func (d *Decider) renewLeases(ctx context.Context, shard uint32, r Renewal) (boo
 
 // openLeases returns a subject's leases, and reports whether they are new. A space with scopes gives a subject her row when it meets her,
 // so one whom it has met and who has none came under a release that gave no leases, or by an edit from before the scopes.
-func openLeases(tx *lead.Tx, subject string, wasMet bool, now time.Time) (_ rules.Leases, areNew bool) {
+func openLeases(tx *lead.Tx, subject string, wasMet bool, metBy uint64) (_ rules.Leases, areNew bool) {
 	leases, hasRow := findLeases(tx.View, subject)
 	if !hasRow && wasMet {
-		leases[rules.BeforeLeases] = rules.Lease{Position: tx.Head(), Until: uint64(now.UnixMilli())}
+		leases[rules.BeforeLeases] = rules.Lease{Position: tx.Head(), Until: metBy}
 	}
 	return leases, !hasRow
 }
 
+// endOfNoLeases returns a time by which such a subject had come. The log shows only that she came before its next entry, which in a
+// quiet space may be later than the scopes. A cluster that was founded for a restore knows nothing of the upgrade of the one before.
+func (c *Config) endOfNoLeases(tx *lead.Tx, now time.Time) uint64 {
+	if c.LeasesSince != nil {
+		if since := c.LeasesSince(); since != 0 && (len(tx.Epochs()) <= 1 || since > tx.Epoch()+epochSlack) {
+			return min(since, uint64(now.UnixMilli()))
+		}
+	}
+	return uint64(now.UnixMilli())
+}
+
 // beginLeases comes before a space notes a meeting. If that is with a token for the whole, the rules may come to have scopes while she is away.
-func beginLeases(tx *lead.Tx, m *Meeting, now time.Time) {
-	leases, areNew := openLeases(tx, m.Subject, readStanding(tx, m.Subject).met != 0, now)
+func beginLeases(tx *lead.Tx, m *Meeting, metBy uint64) {
+	leases, areNew := openLeases(tx, m.Subject, readStanding(tx, m.Subject).met != 0, metBy)
 	hasScopes := func(e schema.Entry) bool { return e.Rules.HasScopes() }
 	if m.HoldsAll && !slices.ContainsFunc(tx.Translator().Catalog().Entries(), hasScopes) {
 		leases[rules.BeforeScopes], areNew = rules.Lease{}, true
@@ -117,7 +128,8 @@ func beginLeases(tx *lead.Tx, m *Meeting, now time.Time) {
 
 // beginLeases comes before an edit has a space with scopes meet its subject, and before the first guarded edit of a work.
 func (w *work) beginLeases() {
-	if leases, areNew := openLeases(w.tx, w.request.Subject, w.standing.met != 0, time.UnixMilli(int64(w.now))); areNew {
+	metBy := w.config.endOfNoLeases(w.tx, time.UnixMilli(int64(w.now)))
+	if leases, areNew := openLeases(w.tx, w.request.Subject, w.standing.met != 0, metBy); areNew {
 		saveLeases(w.tx, w.request.Subject, leases, len(leases))
 	}
 }

@@ -30,7 +30,7 @@ func (d *Decider) noteMeeting(ctx context.Context, shard uint32, m Meeting) (isN
 		d.meter.Add(now, shard, m.Subject, quota.SpaceBytes)
 	}
 	return true, d.config.Leader.DoRegardless(ctx, shard, m.Space, func(tx *lead.Tx) error {
-		beginLeases(tx, &m, d.config.Now())
+		beginLeases(tx, &m, d.config.endOfNoLeases(tx, d.config.Now()))
 		Meet(tx, m.Subject, min(m.Head, tx.Head()))
 		return nil
 	})

@@ -58,7 +58,7 @@ type Redo struct {
 	// Revision is that of the catalog when its release began. No shard with an older one judges it, and it counts as tried at no newer one.
 	// All the runs of a request have the same. It is 0 if the edit is not released, or a node of release 0.4 carries it.
 	Revision uint64
-	// WasRefused says that it is released, and that a rule had refused it. A node of release 0.4 never says so.
+	// WasRefused says that it is released, and that a rule other than the guard of scopes had refused it. A node of release 0.4 never says so.
 	WasRefused bool
 }
 

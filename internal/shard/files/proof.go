@@ -7,17 +7,20 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A token with a part gets the files that its records name, and it can write any reference into those. So a reference that it brings
 // to a file which the space has is doubted, until its subject has proved that she has the bytes or could have fetched them.
-// Her device does that as it uploads the file. Meanwhile the record gives the file to no part.
+// Her device does that as it uploads the file. Meanwhile the record gives the file to no part. An edit that has been held, or has returned
+// after a restore, is applied when that upload is over. So her claims are kept, and a colleague's fetch can prove that she could have had it.
 
 // The rows for that, which go with the file's own.
 const (
-	doubtRow = "2d" // a hash, a record, a subject -> a cursor
-	proofRow = "2p" // a hash, a subject -> nothing
+	claimsRow = "2c" // a hash, a subject who has yet to prove it -> the claims of her first doubted edit
+	doubtRow  = "2d" // a hash, a record, a subject -> a cursor
+	proofRow  = "2p" // a hash, a subject -> nothing
 )
 
 // A Doubt says that a subject, who had read the space as far as Seen, has written a file's reference into a record.
@@ -32,10 +35,19 @@ func (d *Doubt) row(hash string) string {
 }
 
 // Put stores the doubt, unless there is one already, whose cursor is the earlier.
-func (d *Doubt) Put(tx *lead.Tx, hash string) {
+func (d *Doubt) Put(tx *lead.Tx, hash string, claims value.Raw) {
+	if d.Claims(tx.View, hash) == "" {
+		tx.Put(Rows, claimsRow+hash+d.Subject, string(claims))
+	}
 	if _, isKnown := tx.Get(Rows, d.row(hash)); !isKnown {
 		tx.Put(Rows, d.row(hash), wire.Freeze(wire.AppendUint(wire.AppendUint(nil, d.Seen.Epoch), d.Seen.Position)))
 	}
+}
+
+// Claims returns those of the doubt's subject, or "" once she has proved the file.
+func (d *Doubt) Claims(v *space.View, hash string) value.Raw {
+	claims, _ := v.Get(Rows, claimsRow+hash+d.Subject)
+	return value.Raw(strings.Clone(claims))
 }
 
 // Doubts are those about one file.
@@ -71,6 +83,15 @@ func (all Doubts) Records() map[lens.Key]bool {
 	return records
 }
 
+// Without returns those that are left once a subject has proved the file.
+func (all Doubts) Without(subject string) Doubts {
+	isVouchedFor := map[lens.Key]bool{}
+	for _, d := range all {
+		isVouchedFor[d.Record] = isVouchedFor[d.Record] || d.Subject == subject
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(d Doubt) bool { return isVouchedFor[d.Record] })
+}
+
 // EndDoubts is for a record into which somebody who needs no proof has written the reference.
 func EndDoubts(tx *lead.Tx, hash string, record lens.Key) { deleteRows(tx, doubtsAbout(hash, record)) }
 
@@ -78,7 +99,13 @@ func EndDoubts(tx *lead.Tx, hash string, record lens.Key) { deleteRows(tx, doubt
 func Prove(tx *lead.Tx, hash, subject string) {
 	if Read(tx.View, hash).Generation != 0 && !IsProved(tx.View, hash, subject) {
 		tx.Put(Rows, proofRow+hash+subject, "")
+		tx.Delete(Rows, claimsRow+hash+subject)
 	}
+}
+
+// WasSentBy reports whether the bytes can have come from nobody but a subject. That is the only proof which release 0.4 has left.
+func (f *File) WasSentBy(subject string) bool {
+	return f.Stored && f.Uploader == subject && !f.IsShared && len(f.Sources) == 0
 }
 
 // IsProved reports whether [Prove] has noted that.

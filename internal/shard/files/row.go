@@ -137,6 +137,7 @@ func Put(tx *lead.Tx, f File) {
 	}
 	if before.Generation != 0 && f.Generation == 0 {
 		tx.Delete(Rows, sparedRow+f.Hash)
+		deleteRows(tx, claimsRow+f.Hash)
 		deleteRows(tx, doubtRow+f.Hash)
 		deleteRows(tx, proofRow+f.Hash)
 	}

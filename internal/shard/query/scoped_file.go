@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
@@ -20,13 +21,17 @@ type FileQuestion struct {
 	Seen lens.Cursor
 }
 
-// A FileAnswer says whether she may. IsProof says that the space should note that, since a reference of hers rests on it.
-type FileAnswer struct{ May, IsProof bool }
+// A FileAnswer says whether she may.
+type FileAnswer struct {
+	May bool
+	// Provers have been found able to fetch the file. The space should note that, since their references rest on it.
+	Provers []string
+}
 
 // DecodeFileAnswer reads what a leader has answered.
 func DecodeFileAnswer(encoded []byte) FileAnswer {
 	r := wire.NewReader(wire.Freeze(encoded))
-	return FileAnswer{r.Bool(), r.Bool()}
+	return FileAnswer{r.Bool(), wire.ReadList(&r, func(s *string, r *wire.Reader) { *s = r.Text() })}
 }
 
 // maxFileCursors is at how many cursors a file is looked for in what a user has had.
@@ -45,7 +50,7 @@ func (s *Server) searchPart(replica *space.Replica, q *FileQuestion) (encoded []
 		return func() error {
 			return s.charging(v.Reader, q.Payer, 0, func() int {
 				answer := q.answer(v, search)
-				encoded = wire.AppendBool(wire.AppendBool(nil, answer.May), answer.IsProof)
+				encoded = wire.AppendList(wire.AppendBool(nil, answer.May), answer.Provers, func(s *string, b []byte) []byte { return wire.AppendString(b, *s) })
 				return len(encoded)
 			})
 		}
@@ -70,5 +75,30 @@ func (q *FileQuestion) answer(v *space.View, search *scope.FileSearch) FileAnswe
 	_, isDefault := files.InCatalog(v.Translator().Catalog())[q.Hash]
 	isDoubted := doubts.Records()
 	may := isDefault || search.Finds(v, isDoubted) || len(cursors) > 0 && decide.CouldFetch(v, search.Audience(), q.Subject, q.Hash, cursors, isDoubted)
-	return FileAnswer{May: may, IsProof: may && len(cursors) > 0}
+	if may && len(cursors) > 0 {
+		return FileAnswer{May: true, Provers: []string{q.Subject}}
+	} else if may || len(doubts) == 0 || !search.Finds(v, nil) {
+		return FileAnswer{May: may}
+	}
+	return q.answerForWriters(v, search, doubts)
+}
+
+// answerForWriters is for a file that only doubted references give her. It asks what their writers' own devices would have asked.
+func (q *FileQuestion) answerForWriters(v *space.View, search *scope.FileSearch, doubts files.Doubts) (answer FileAnswer) {
+	slices.SortStableFunc(doubts, func(a, b files.Doubt) int { // a reference may have been copied from an earlier one
+		return cmp.Or(cmp.Compare(a.Seen.Epoch, b.Seen.Epoch), cmp.Compare(a.Seen.Position, b.Seen.Position))
+	})
+	asked, left := map[files.Doubt]bool{}, doubts
+	for _, d := range doubts {
+		question := files.Doubt{Subject: d.Subject, Seen: d.Seen}
+		if d.Subject == q.Subject || asked[question] || len(asked) == maxFileCursors || !slices.Contains(left, d) {
+			continue
+		}
+		asked[question] = true
+		if claims := d.Claims(v, q.Hash); claims != "" && decide.CouldFetch(v, search.AudienceOf(claims), d.Subject, q.Hash, []lens.Cursor{d.Seen}, left.Records()) {
+			answer.Provers, left = append(answer.Provers, d.Subject), left.Without(d.Subject)
+		}
+	}
+	answer.May = len(answer.Provers) > 0 && search.Finds(v, left.Records())
+	return answer
 }

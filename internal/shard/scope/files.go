@@ -22,8 +22,8 @@ type FileSearch struct {
 
 // SearchFor begins a search.
 func (x *Index) SearchFor(claims value.Raw, subject, hash string) *FileSearch {
-	decoded, _ := claims.Decode().(map[string]any)
-	s := &FileSearch{scopes: x.scopes, audience: x.scopes.Audience(decoded), subject: subject, hash: hash}
+	s := &FileSearch{scopes: x.scopes, subject: subject, hash: hash}
+	s.audience = s.AudienceOf(claims)
 	var visit func(*row)
 	visit = func(r *row) {
 		if r.body == "" || strings.Contains(r.body, hash) || strings.Contains(r.conflicts, hash) {
@@ -45,6 +45,12 @@ func (x *Index) SearchFor(claims value.Raw, subject, hash string) *FileSearch {
 
 // Audience returns that of the token.
 func (s *FileSearch) Audience() *rules.Audience { return s.audience }
+
+// AudienceOf returns that of another token.
+func (s *FileSearch) AudienceOf(claims value.Raw) *rules.Audience {
+	decoded, _ := claims.Decode().(map[string]any)
+	return s.scopes.Audience(decoded)
+}
 
 // Finds ends a search. Only if the part does not name the file does it read the records that anybody may look up.
 // It passes over the records whose references are doubted.

@@ -58,6 +58,8 @@ type rig struct {
 	seqs  map[string]uint64
 	// ahead is how far the leader's clock is ahead, as a time.Duration.
 	ahead atomic.Int64
+	// upgraded is 0, or when the cluster left a release that gave no leases.
+	upgraded atomic.Uint64
 }
 
 func newRig(t testing.TB, store machine.Config) *rig {
@@ -78,7 +80,7 @@ func newRigOf(t testing.TB, config shardtest.Config) *rig {
 	_, catalog, err := migration.Plan(schema.NewCatalog(), files)
 	must.Get(0, err)
 	r := &rig{Shard: shardtest.New(t, catalog, config), t: t, trans: must.Get(lens.New(catalog)), seqs: map[string]uint64{}}
-	decide.New(decide.Config{Leader: r.Leader, Now: r.now})
+	decide.New(decide.Config{Leader: r.Leader, Now: r.now, LeasesSince: r.upgraded.Load})
 	return r
 }
 

@@ -278,3 +278,21 @@ func TestHerDeletesConflictNamesNoRecordThatSheCannotRead(t *testing.T) {
 	expect(t, "conflicts", len(conflicts), 1)
 	expect(t, "what it names", conflicts[0].Below.ID+conflicts[0].Lost.Subject+conflicts[0].Lost.Author, "")
 }
+
+func TestScopesThatFollowTheUpgradeTakeWorkFromAQuietSpace(t *testing.T) {
+	for _, areScopesLater := range []bool{true, false} {
+		r := newRigWithNoRules(t, machine.Config{})
+		r.dispatch(`create jobs j {"crew": "red"}`)
+		if !areScopesLater {
+			r.publish(allRules)
+		}
+		r.Do(depot, func(tx *lead.Tx) { decide.Meet(tx, "cleo", tx.Head()) }) // as release 0.4 did
+		r.upgraded.Store(uint64(r.now().UnixMilli()))
+		if areScopesLater {
+			r.publish(allRules)
+		}
+		cleo := r.device("cleo", nil)
+		cleo.Cursor = r.head()
+		expect(t, "refused", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), !areScopesLater)
+	}
+}

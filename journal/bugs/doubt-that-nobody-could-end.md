@@ -1,0 +1,17 @@
+# An honest reference stayed doubted, so colleagues never got its file
+
+**Who found it.** An independent test of the fix to [kept references](kept-reference-fetches-its-file.md), by a model. The bug was new with that fix.
+
+**How it showed.** Ana copied the drawing of one job into another, which then went to Bo. After a restore her edit returned, and Bo got `not_arrived` for good, with no word to her. The same came of a copy by the SDK of 0.4 that was held and then released, and of a photo that she had uploaded under release 0.4, whose edit was held until after the upgrade.
+
+**Cause.** Only her own device could end a doubt, as it uploaded the file. In all three the doubt was made when that upload was long over, and it had left no proof, or the restore had lost that.
+
+**Fix.** A doubt keeps her claims until she has proved the file. If only doubts keep a colleague from a file, his fetch asks what hers would have asked, at the cursor of her edit, and notes the proof. That gives nobody more than her own fetch would. A file that only she has offered, and that is stored, is not doubted at all.
+
+To have the clients offer such files again would not reach the apps of 0.4. To trust an edit that says that it has returned would let a changed app say so.
+
+**Tests.** `TestAReferenceThatAPartHasCopiedStillGivesItsFileAfterARestore` in `internal/ops/backup`, and `TestAFileThatOnlySheHasSentNeedsNoOtherProof` in `client`.
+
+**Cost.** A row with her claims for each file that she has yet to prove. A fetch that doubts still refuse scans the space once for each of up to 16 doubted edits. Neither was measured.
+
+**What is left.** Her bytes are the only proof of a duplicate that no record of hers had named. If she sent none under release 0.4 and her edit is held across the upgrade, or a restore loses the proof and her device has dropped the bytes, the reference stays doubted until she attaches the file again. This was reasoned, and not played.
