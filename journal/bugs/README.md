@@ -1940,3 +1940,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A quiet space refused work from before its scopes](quiet-space-refuses-work-from-before-the-scopes.md)
 - [After a restore, the assignment that offline work awaited had it refused](repeated-assignment-refuses-offline-work.md)
 - [A program that saved a record back gave a kept reference its file](saving-back-ends-a-doubt.md)
+- [The law that each op counts once failed in about one run of twenty](law-of-counted-ops-fails-after-a-torn-restore.md)

@@ -1,12 +1,14 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -54,7 +56,9 @@ type countedOp struct {
 	amount int64
 	// isOptional says that an admin has applied it, which its device may not know, and which a restore may have undone.
 	isOptional bool
-	story      string
+	// hasSibling says that its edit has another op. isTorn says that a torn restore has kept it, and may have lost that one.
+	hasSibling, isTorn bool
+	story              string
 }
 
 // A game is devices, a dispatcher and an operator, who act at random while nodes are killed.
@@ -207,7 +211,9 @@ func (g *game) edit(c *client.Client) {
 		ops, made[tag] = append(ops, op), &countedOp{address: address{collection, fmt.Sprint(doc["home"]), id}, amount: amount, story: fmt.Sprint(op.Op, " ", len(ops), " in ", name)}
 	}
 	if _, err := space.Edit(ops...); err == nil { // a sync may have taken a record away meanwhile
-		maps.Copy(g.ops, made)
+		for tag, op := range made {
+			g.ops[tag], op.hasSibling = op, len(made) > 1
+		}
 	}
 }
 
@@ -255,12 +261,29 @@ func (g *game) restore(isTorn bool) {
 	g.site = start(g.t, local.Config{Nodes: 3, Shards: 4})
 	if isTorn {
 		g.restoreTorn(pick(g, g.backups), pick(g, g.backups), g.backups[0], g.backups[1])
+		g.noteTornOps()
 	} else {
 		must.Do(g.t, must.Get(backup.Open(pick(g, g.backups))).Restore(g.ctx, g.Client, quiet))
 	}
 	g.backups = nil
 	for i := range g.tablets {
 		g.launch(i)
+	}
+}
+
+var tags = regexp.MustCompile(`op-\d+`)
+
+// noteTornOps finds the ops that a torn restore has kept. Nothing can take one back if the rest of its edit is rejected when it returns.
+func (g *game) noteTornOps() {
+	for _, name := range lawSpaces {
+		for _, collection := range lawCollections {
+			for _, r := range must.Get(g.AllRecords(g.ctx, name, collection, 1)) {
+				path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/history?version=1&limit=1000", name, collection, r["id"])
+				for _, tag := range tags.FindAllString(string(must.Get(admin.Get[json.RawMessage](g.ctx, g.Client, path))), -1) {
+					g.ops[tag].isTorn = g.ops[tag].hasSibling
+				}
+			}
+		}
 	}
 }
 
@@ -309,9 +332,9 @@ func (g *game) check() {
 			if op.address != a {
 				continue
 			}
-			story += fmt.Sprintf("\n%s (%s) adds %d; applied by an admin %v%s", tag, op.story, op.amount, op.isOptional, g.verdictsOn(tag))
+			story += fmt.Sprintf("\n%s (%s) adds %d; applied by an admin %v; torn %v%s", tag, op.story, op.amount, op.isOptional, op.isTorn, g.verdictsOn(tag))
 			for i := range len(possible) {
-				if op.isOptional && isRejected[tag] {
+				if (op.isOptional || op.isTorn) && isRejected[tag] {
 					possible = append(possible, possible[i]+op.amount)
 				} else if !isRejected[tag] {
 					possible[i] += op.amount

@@ -208,6 +208,38 @@ func TestAnEditToTwoRecordsIsWholeAfterATornRecovery(t *testing.T) {
 	}
 }
 
+// The surviving half is in the recovered state, where others may have built on it. So it stays, and a retry must not count it again.
+func TestATornEditWhoseLostHalfIsRefusedIsListedAndCountsOnce(t *testing.T) {
+	t.Parallel()
+	g, spaces := newGame(t, 0), oneOnEachShard(4, "crew")
+	must.Do(t, g.tablets[0].Follow(spaces[0]))
+	var both []lens.NamedOp
+	for risk, id := range []string{"kept", "lost"} {
+		must.Get(g.tablets[0].Space(spaces[0]).Create("jobs", id, nil))
+		both = append(both, lens.NamedOp{Op: "update", Collection: "jobs", ID: id, Set: fields{"risk": risk, "total": 5}})
+	}
+	g.sync(g.tablets[0])
+	before := g.backUpTo()
+	must.Get(g.tablets[0].Space(spaces[0]).Edit(both...))
+	g.sync(g.tablets[0])
+	must.Get(g.Move(g.ctx, spaces[0], "jobs", "kept", 1, spaces[1]))
+	after := g.backUpTo()
+
+	g.site = start(t, local.Config{Shards: 1})
+	g.restoreTorn(before, after, after, after)
+	must.Do(t, g.setRules("strict"))
+	g.launch(0)
+	ana := g.tablets[0]
+	for range 2 {
+		g.sync(ana)
+		total := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1))[0]["total"]
+		if len(ana.Rejected()) == 0 || total != 5.0 {
+			t.Fatalf("the total is %v, and %d edits are rejected", total, len(ana.Rejected()))
+		}
+		must.Get(ana.Retry(ana.Rejected()[0]))
+	}
+}
+
 // A program's ops are made from the records as they were together, so it is told, and makes the rest again itself.
 func TestAProgramThatRepeatsATornEditIsTold(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,19 @@
+# The law that each op counts once failed in about one run of twenty
+
+**Who found it.** A run of `TestEachOpCountsOnceOnTheRecordThatItsAuthorMeant` on a crowded machine, beside fixes to restores. Its seed fixes the choices, but not the timing.
+
+**How it showed.** We then played it 48 times on that day's code and 60 times on `b8a5b860`, at load averages near 100. It failed 3 times and twice. With the first, the six failures are of three kinds. All came after the game's torn restore, in which each shard goes back to a moment of its own, as in an unsafe recovery.
+
+| Kind | Seen | What it is |
+|---|---|---|
+| An op counted, although its device lists its edit as rejected | 3, one on the older code | The judge's, see below |
+| Ops ended on another record with the same id | 2, both on the newer code | See [the known issues](../../docs/known-issues.md), and the page on [a child of a job that moved twice](child-of-a-job-that-moved-twice-is-stranded.md) |
+| An op was acknowledged twice, and did not count | 1, on the older code | The product's, and not traced |
+
+**The first kind.** An edit of two ops was applied, and its records were moved apart. The recovery kept one op and lost the other. [The lost one is then sent to its record alone](../half-lost-moves.md#half-of-an-edit), where it can be refused, for instance because its id has been taken.
+The device lists the edit, a retry counts the surviving op once, and nothing is lost. But the judge demanded that a rejected edit has no effect. No fix to the product can give that: the surviving op is in the recovered state, and later edits rest on it. We read this from the verdicts, and then made it happen in `TestATornEditWhoseLostHalfIsRefusedIsListedAndCountsOnce`.
+
+The judge now reads the records' histories just after a torn restore. It lets an op of a rejected edit count only if it is there, and its edit had another op. The guide to moves says so too.
+
+**The third kind, as far as we got.** The nodes' logs were kept. The device's seventh edit in one space had followed its job to another, and its ninth was decided at home. The recovery kept the ninth and lost the seventh. When that returned, the job's space rejected it, under a rule that had since been published, and kept it. But the device heard `applied`.
+Our guess was that its own space, which had passed that number, answered a repeat from its own receipts. Eight directed stories of that shape, with and without a lost answer and later edits to the same job, all told the device rightly. So that guess is wrong or incomplete. The real run also had an `overtaken` edit just before it.
