@@ -20,3 +20,6 @@ Three judges stated the old rule. `judgeRace` in `model/resolve`, `lab/judge` an
 
 **The cost.** Each further figure of such a backlog reads its record's conflicts, and so takes the full steps. That was not timed. If somebody keeps the winner of the earlier conflict while the rest of the backlog arrives, that is rejected as `conflict_closed`. To keep its lost side then does nothing, and the new conflict stays open.
 An increment that follows the last figure still leaves the conflict as it is.
+
+**Review.** A model read the changed judges. Each still demands the first conflict. That of the promise check accepts a later figure's in its place, which is the new rule. That of the resolver's laws had an excuse for a first create, which hid [a bug](a-first-creates-figure-has-no-rivals.md), and is gone.
+By reading alone: if one op races in two sums and later ops correct one each, its conflict stays open with both first figures.

@@ -18,3 +18,5 @@
 **The tests** are "a quiet space tells a write to a split entity from an older one" in `lab/bugs/amendments.test.js`, and `TestATrimmedLogStillTellsWhoHadAnAmendment` in `internal/shard/decide`.
 
 **The cost.** Such an amendment takes one position in each quiet space. From an amendment until its first entry is trimmed, trimming unpacks each entry that it drops. Neither was timed. A write is still rejected if it is made while the sweep has yet to reach its space, which errs on the safe side.
+
+**Review.** A model played the SDKs of 0.3 to 0.5, connected, offline and returning, also in spaces that 0.4 had swept and across restores. Every older write was rejected, and every newer one applied, except those of [a connected device with a scope](a-scoped-device-never-reaches-an-amendments-entry.md). The SDK of 0.2 was not played.

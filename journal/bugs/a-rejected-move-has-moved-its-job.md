@@ -26,3 +26,7 @@ On a real node, eleven kinds of field gave the same results before and after, an
 **Cost.** The edit is copied into the order, the freeze and the parcel. Its last step no longer logs it. A refused arrival drops what the leader had cached of the new space. None of that was timed.
 
 **What is left.** An edit that is decided again does not travel, since its kept copy is in a third place and its second decision would be logged. Nor does one from a copy of release 0.1, whose cursors the carrier must renumber first. After 64 waits, a move also goes without its edit, so that it ends. Those can still part from their fields.
+
+**Review.** A model tested the arrival's commit on real nodes. Six devices, two of them with the SDK of 0.4, queued moves with fields while a program raced them and three nodes were killed and paused. On 0.5 alone, all of 460 moves took effect whole or not at all.
+With nodes of 0.4 among them, no field of 1,384 moves was lost or counted twice, and 37 were rejected after their record had moved, as in 0.4. Four restores of backups that were taken amid 124 moves ended exact.
+Of 24 kinds of move, with lists, entities, chains and a text of 900 KB, all gave the same records and verdicts as on 0.4. The twin stories, 11 seeds of the simulator and three runs of the fault suite with moves passed, though none of those queues a move. Scoped readers of the new space were not played.

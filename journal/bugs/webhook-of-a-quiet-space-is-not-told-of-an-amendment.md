@@ -21,3 +21,6 @@ A sink with `--from-now` would have dropped it, since its cursor is not beyond t
 **The tests** are in `internal/ops/webhook/amended_test.go`, and "a reader of changes is told to read again although no edit follows" in `lab/bugs/saves-across-an-amendment.test.js`. The former replaces a test that wanted the news on the next edit.
 
 **The cost.** After each amendment, rollback or erasure of a field, a receiver gets one event for every space at once, and is asked to read them all again. Two events can have one position. A leader of release 0.4 still says nothing.
+
+**Review.** A model ran sinks of 0.3, 0.4 and 0.5 against a node of 0.5, with and without `--from-now`, across an amendment, an upgrade and two restores. Each got the news once, and a space's own feed gave one line.
+The exception is a sink of 0.4 with `--from-now`, which leaves out the news of a space that has had no edit since it began. Nodes of 0.4 never sent any. The promise check's exemption for that line let it repeat with alternating cursors, and let `stale` be empty. It now allows one line for each revision.

@@ -406,20 +406,23 @@ async function follower(space) {
     token = w.token("reader"),
     positions = [];
   let after, broken;
-  // The news of an amendment is no edit. It may share the last line's position once, with the new lenses in its cursor.
+  const told = new Set();
+  // The news of an amendment is no edit. It may share the last line's position, once for each revision of the catalog.
   const isNews = (x) =>
     x.position === positions.at(-1) &&
     x.cursor !== after &&
     !x.author &&
     !x.ops.length &&
-    x.stale?.every(({ id }) => id === undefined);
+    x.stale?.length > 0 &&
+    x.stale.every(({ id }) => id === undefined) &&
+    !told.has(x.revision);
   async function once(more) {
     broken = false;
     const t0 = now(),
       status = await stream(
         `${r.pick(c.nodes).url}/v1/spaces/${space}/changes?version=2${after ? `&after=${after}` : ""}${more}`,
         { token, ms: more ? 30000 : 4000, onBreak: () => (broken = true) },
-        (x) => (isNews(x) || positions.push(x.position), (after = x.cursor)),
+        (x) => (isNews(x) ? told.add(x.revision) : positions.push(x.position), (after = x.cursor)),
       );
     log("followed", { space, t0, last: !!more, status, broken, through: positions.at(-1) });
     return status;

@@ -12,7 +12,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -107,6 +109,32 @@ func TestPartsFollowEditsTokensAndRulesUnasked(t *testing.T) {
 	all(5, "b", "c", "e")
 	servers[1].scopeBy(t, "id")
 	all(5, "b")
+}
+
+func TestTheFirstEntryAfterAnAmendmentIsNewsForEveryPart(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, func(config *node.Config) { config.Verifier = partTokens{} })[0]
+	s.scopeBy(t, "title")
+	evolve := func(name string, change func(*schema.Catalog, migration.File) (schema.Entry, bool, error)) {
+		file := must.Get(migration.Load("../../../examples/fernhollow/incident/" + name))[0]
+		s.evolve(t, func(catalog *schema.Catalog) (schema.Entry, bool, error) { return change(catalog, file) })
+	}
+	desk := s.dial(t, hello("desk:north", 1))
+	desk.push(run(crew, 1, 1, create("a", "a")))
+	evolve("006-bad.yaml", migration.Publish)
+	evolve("006-amended.yaml", migration.Amend)
+	news := func(after uint64) query.News {
+		for {
+			if news, err := s.Shards.News(t.Context(), crew, after); err == nil || !strings.Contains(err.Error(), scope.ErrBuilding.Error()) {
+				return must.Get(news, err)
+			}
+		}
+	}
+	news(1) // the index is built anew, and could not tell of earlier entries
+	desk.push(run(crew, 2, 1, create("b", "b"), create("c", "b")))
+	if first, next := news(1), news(2); !first.ForAll || next.ForAll {
+		t.Errorf("the news of the first entry is %+v, and that of the next is %+v", first, next)
+	}
 }
 
 func TestACopyOfAPartIsNeverTakenForTheWholeNorTheReverse(t *testing.T) {

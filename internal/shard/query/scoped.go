@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -143,9 +144,17 @@ func DecodeNews(encoded []byte) (News, error) {
 	return n, r.End()
 }
 
+// predatesAmendment reports whether a position is from before the last amendment. Every device then needs a later one, whatever its part:
+// only its cursor tells the server that its next edits were made through the new lenses.
+func predatesAmendment(v *space.View, position uint64) bool {
+	amendment := v.Facts().Resolver.LastAmendment()
+	return amendment != 0 && v.RevisionAt(lens.Cursor{Epoch: v.Epoch(), Position: position}, v.Epoch()) < amendment
+}
+
 func (s *Server) news(replica *space.Replica, name string, after uint64) (encoded []byte, _ error) {
 	err := s.Scopes.Read(replica, name, func(v *space.View, x *scope.Index) func() error {
 		hashes, forAll := x.News(after)
+		forAll = forAll || predatesAmendment(v, after)
 		encoded = wire.AppendBool(wire.AppendUint(wire.AppendUint(nil, v.Facts().Revision()), v.Head()), forAll)
 		encoded = wire.AppendString(encoded, string(interestsOf(hashes)))
 		return func() error { return nil }
