@@ -30,3 +30,15 @@ We then played seeds 9700000 to 9702999. The judge of this law uses no cell, cla
 | No conflict is needless | 9700065, 9700102, 9700285, 9700516, 9700992, 9701308, 9701592, 9702254, 9702377, 9702518 |
 
 Each of the 14 breaks the same law before and after [the change to a backlog's figures](bugs/a-backlogs-conflict-offers-its-first-figure.md). So the law does not hold on 3,000 new histories.
+
+### A reading of the four, and of a fifth
+
+A second model read these histories. Only the first was played on a real node. Nothing was changed for them.
+
+| Seed | What happens | Verdict |
+|---|---|---|
+| 9700417 | Bo and Ana each create the record, with a word each, and she then replaces both words. After a restore her two ops return before his create | His word comes back. On a real node she gets a conflict that offers her own text, so it is wrong, but told |
+| 9702899 | Cy adds a word in an edit that is held, writes it again in a whole copy, and then cuts it. The held edits are released | The word stands again. Which of two releases brings it back was not found |
+| 9702425 | Cy cuts Di's word, which a restore has lost. It returns, and Di then edits around it on top of a rejected edit | The word stands. Which of those ops brings it back was not found |
+| 9700802 | Di and Ana each put back one old word with a whole copy, and Ana replaces it. Di's copy returns last, after a restore | Her word gives way to the removal of Ana's, and she is not told |
+| 9701034 | An increment returns after a keep whose author had seen it | It has failed since [such an increment gives way](bugs/restore-adds-an-earlier-increment-to-a-figure-that-was-kept.md). The total is that of the first order, so the judge seems to be out of date |

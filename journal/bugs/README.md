@@ -1941,3 +1941,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, the assignment that offline work awaited had it refused](repeated-assignment-refuses-offline-work.md)
 - [A program that saved a record back gave a kept reference its file](saving-back-ends-a-doubt.md)
 - [The law that each op counts once failed in about one run of twenty](law-of-counted-ops-fails-after-a-torn-restore.md)
+- [A connected device with a scope never reaches the entry that follows an amendment](a-scoped-device-never-reaches-an-amendments-entry.md)
