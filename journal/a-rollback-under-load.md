@@ -54,3 +54,10 @@ Neither the full fleet nor its migration was played again.
 
 A repair that changes one conflict logs its record's whole ledger and all its conflicts. Three replicas store that, every follower is sent the record, and the bytes bring folds forward. An entry with only the changed conflicts and claims would end that, and needs a new format.
 The sweep also replays each visible repair twice, and its own repairs still drop their records' heads.
+
+## An independent test
+
+**Review.** A model played random races through publications, changes of merge setting, amendments, rollbacks, new rules and erasures of fields. Each story ran on a real node that stayed up, and on one that was restarted after each such step.
+It found no stale mark or head, but did find [an older bug](bugs/a-conflict-is-missed-once-a-field-no-longer-merges.md). Each of the change's tests fails with its part of the change taken out.
+Five safeguards could be taken out with no test of the marks failing. `shared_conflicts_test.go` and `merge_settings_test.go` now catch three. None catches a repair that keeps the marks of the fields which it has replayed, or a trim that keeps the heads of items.
+By reading, the new yields come while the space is held, or in a fold's snapshot, so nothing can happen during one that could not before.

@@ -23,6 +23,9 @@ func (t *Translator) MergeRule(s *Slot, writer uint32) schema.MergeRule {
 	return rule
 }
 
+// HasEverMerged reports whether any version, even a withdrawn one, gives a form of the slot a merge setting.
+func (s *Slot) HasEverMerged() bool { return s.origin.ruled }
+
 // MergeRuleAsOf is [Translator.MergeRule] for the time when the catalog had this head and this latest version.
 // It also reports whether the answer may depend on the writer.
 func (t *Translator) MergeRuleAsOf(head, latest uint32, s *Slot, writer uint32) (_ schema.MergeRule, goesByWriter bool) {
