@@ -9,3 +9,5 @@
 **The fix.** A trial ends with `SET CONSTRAINTS ALL IMMEDIATE`.
 
 **The test** is `TestADeferredTriggerHoldsUpNoOtherRecord`.
+
+**Review.** An independent test by a model found that [such trials parted rows that belong together](a-trial-parts-rows-that-a-deferred-trigger-judges-together.md). They are now made only after a commit has been refused.

@@ -9,3 +9,5 @@
 **The fix.** The special case is gone: the command fails, as it did with a version, and names both possible causes. The catalog's route is unchanged, so `rules status` still says that there are no rules meanwhile.
 
 **The test** is `TestAnExportFailsIfTheClusterHasNoVersion`.
+
+**Review.** A model read the change, and found no fault in it. A script that exports a new cluster before its first version now fails, as the changelog says.

@@ -9,3 +9,5 @@
 **The fix.** Removals are sifted by the same function. For a range, the sink first lists the rows that it would remove. Each held row is noted under its own id, which the range already spares, and the message names it. Only a trigger for the whole statement still holds all removals back.
 
 **The test** is `TestARowThatATriggerKeepsKeepsNoOther`.
+
+**Review.** A model read the change and ran the sink's tests, and found no fault in it. A trigger that refuses every removal now costs about two trials for each row.

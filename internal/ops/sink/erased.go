@@ -34,7 +34,7 @@ type placedRow struct {
 // removeErased has a change remove the rows of some refused records, if they may have erased values and PostgreSQL lets them go.
 // Those that have a value of the owner's become due instead.
 func (db *database) removeErased(
-	ctx context.Context, conn *pgx.Conn, line *model.FeedLine, change *model.FeedChange, kept []json.RawMessage, due replacements,
+	ctx context.Context, conn *pgx.Conn, line *model.FeedLine, change *model.FeedChange, kept []json.RawMessage, due replacements, how trialKind,
 ) error {
 	if line.LastErasure.IsZero() {
 		return nil
@@ -58,7 +58,7 @@ func (db *database) removeErased(
 			continue
 		}
 		removal := model.FeedChange{Collection: change.Collection, Removed: []string{idOf(record)}}
-		if why := db.try(ctx, conn, line.Space, removal, nil); why == nil {
+		if why := db.try(ctx, conn, line.Space, removal, nil, how); why == nil {
 			change.Removed = append(change.Removed, removal.Removed...)
 		} else if !isAboutValues(why) {
 			return why

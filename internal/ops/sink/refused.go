@@ -49,14 +49,27 @@ func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *ref
 	err := db.transact(ctx, conn, refused, refused.withCursors(lines, func(line *model.FeedLine, change *model.FeedChange) {
 		refused.forget(line.Space, change)
 	}))
-	if !isAboutValues(err) {
-		return err
+	// A deferred trigger may judge several rows together, which a trial would part. So those are asked only once they have refused a commit.
+	for _, how := range []trialKind{immediateTrial, deferredTrial} {
+		if isAboutValues(err) {
+			err = db.writeNarrowed(ctx, conn, refused, lines, how)
+		}
 	}
+	return err
+}
+
+// A trialKind says whether a trial also fires the triggers that would wait for a commit.
+type trialKind bool
+
+const immediateTrial, deferredTrial trialKind = false, true
+
+// writeNarrowed commits what passes its trials. It does not change the lines.
+func (db *database) writeNarrowed(ctx context.Context, conn *pgx.Conn, refused *refusedRows, lines []model.FeedLine, how trialKind) error {
 	var failure error
 	due := replacements{}
 	lines = refused.withCursors(lines, func(line *model.FeedLine, change *model.FeedChange) {
 		if refused.forget(line.Space, change); failure == nil {
-			failure = db.narrow(ctx, conn, refused, line, change, due)
+			failure = db.narrow(ctx, conn, refused, line, change, due, how)
 		}
 	})
 	if failure != nil {
@@ -69,11 +82,11 @@ func (db *database) writeShare(ctx context.Context, conn *pgx.Conn, refused *ref
 
 // narrow takes out of a change what PostgreSQL refuses. If it refuses any removal whatever, that is noted under the empty id.
 func (db *database) narrow(
-	ctx context.Context, conn *pgx.Conn, refused *refusedRows, line *model.FeedLine, change *model.FeedChange, due replacements,
+	ctx context.Context, conn *pgx.Conn, refused *refusedRows, line *model.FeedLine, change *model.FeedChange, due replacements, how trialKind,
 ) (err error) {
 	space, kept := line.Space, []json.RawMessage(nil)
 	tryRecords := func(records []json.RawMessage) error {
-		return db.try(ctx, conn, space, model.FeedChange{Collection: change.Collection, Records: records}, nil)
+		return db.try(ctx, conn, space, model.FeedChange{Collection: change.Collection, Records: records}, nil, how)
 	}
 	change.Records, err = sift(change.Records, tryRecords, func(record json.RawMessage, why error) {
 		if refused.add(space, rowName{change.Collection, idOf(record)}, why); isFromTrigger(why) {
@@ -83,15 +96,15 @@ func (db *database) narrow(
 		}
 	})
 	if err == nil && len(kept) > 0 {
-		err = db.removeErased(ctx, conn, line, change, kept, due)
+		err = db.removeErased(ctx, conn, line, change, kept, due, how)
 	}
 	if err != nil || change.Range == nil && len(change.Removed) == 0 {
 		return err
 	}
-	try := func() error { return db.try(ctx, conn, space, *change, refused.spared(space, change)) }
+	try := func() error { return db.try(ctx, conn, space, *change, refused.spared(space, change), how) }
 	why := try()
 	if isFromTrigger(why) {
-		if err := db.spareRemovals(ctx, conn, refused, space, change); err != nil {
+		if err := db.spareRemovals(ctx, conn, refused, space, change, how); err != nil {
 			return err
 		}
 		why = try()
@@ -110,7 +123,9 @@ type refusedRemoval struct{ error }
 func (r refusedRemoval) Unwrap() error { return r.error }
 
 // spareRemovals notes each row that a change would remove and a trigger keeps, and has the change leave it.
-func (db *database) spareRemovals(ctx context.Context, conn *pgx.Conn, refused *refusedRows, space string, change *model.FeedChange) error {
+func (db *database) spareRemovals(
+	ctx context.Context, conn *pgx.Conn, refused *refusedRows, space string, change *model.FeedChange, how trialKind,
+) error {
 	t, doomed := db.tables[change.Collection], slices.Clone(change.Removed)
 	if change.Range != nil {
 		kept := []string{}
@@ -131,7 +146,7 @@ func (db *database) spareRemovals(ctx context.Context, conn *pgx.Conn, refused *
 		}
 	}
 	try := func(ids []string) error {
-		return db.try(ctx, conn, space, model.FeedChange{Collection: change.Collection, Removed: ids}, nil)
+		return db.try(ctx, conn, space, model.FeedChange{Collection: change.Collection, Removed: ids}, nil, how)
 	}
 	removed, err := sift(doomed, try, func(id string, why error) {
 		refused.add(space, rowName{change.Collection, id}, refusedRemoval{why})
@@ -168,13 +183,14 @@ func (db *database) awaitsTrigger() bool {
 }
 
 // try makes a change, and takes it back.
-func (db *database) try(ctx context.Context, conn *pgx.Conn, space string, change model.FeedChange, spared []string) error {
+func (db *database) try(ctx context.Context, conn *pgx.Conn, space string, change model.FeedChange, spared []string, how trialKind) error {
 	batch, trial := new(pgx.Batch), rows{table: db.tables[change.Collection], bySpace: map[string]map[string]row{}}
 	if err := trial.add(batch, space, change, spared); err != nil {
 		return err
 	}
-	trial.flush(batch)
-	batch.Queue("SET CONSTRAINTS ALL IMMEDIATE") // a deferred trigger would otherwise wait for the commit
+	if trial.flush(batch); how == deferredTrial {
+		batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
+	}
 	tx, err := conn.BeginTx(ctx, db.fenced())
 	if err != nil {
 		return err
@@ -183,11 +199,12 @@ func (db *database) try(ctx context.Context, conn *pgx.Conn, space string, chang
 	return cmp.Or(tx.Rollback(ctx), why)
 }
 
-// withCursors has each change of some lines visited in turn. It returns them with the cursors that should then be stored.
+// withCursors has a copy of each change of some lines visited in turn. It returns those with the cursors that should then be stored.
 func (r *refusedRows) withCursors(lines []model.FeedLine, visit func(line *model.FeedLine, change *model.FeedChange)) []model.FeedLine {
 	lines = slices.Clone(lines)
 	for i := range lines {
 		line := &lines[i]
+		line.Changes = slices.Clone(line.Changes)
 		for j := range line.Changes {
 			visit(line, &line.Changes[j])
 		}

@@ -94,6 +94,22 @@ func TestADeferredTriggerHoldsUpNoOtherRecord(t *testing.T) {
 	}
 }
 
+// A trigger is deferred so that it can judge several rows together, which a trial may have parted.
+func TestARefusedRecordHoldsUpNoneThatADeferredTriggerTakesTogether(t *testing.T) {
+	o := newOrders(t)
+	o.copyOrders()
+	o.execute(`CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;
+		CREATE TRIGGER inserts BEFORE INSERT ON v2.orders FOR EACH ROW WHEN (new.id = 'bad') EXECUTE FUNCTION refuse();
+		CREATE FUNCTION balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF (SELECT count(*) FROM v2.orders WHERE id IN ('credit', 'debit')) = 1 THEN RAISE 'unbalanced'; END IF; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER late AFTER INSERT ON v2.orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION balance()`)
+	o.write("north:a", 1, create("orders", "bad", nil), create("orders", "credit", nil), create("orders", "debit", nil), create("orders", "next", nil))
+	o.fallsShort()
+	if got := o.selects(orderIDs); got != "north:a/credit north:a/debit north:a/next north:a/o" {
+		t.Errorf("the orders are %q", got)
+	}
+}
+
 func TestARowThatATriggerKeepsKeepsNoOther(t *testing.T) {
 	o := newOrders(t)
 	o.write("north:a", 1, create("orders", "deleted", nil), create("orders", "erased", nil), create("orders", "held", nil))
