@@ -814,6 +814,10 @@ paths:
       summary: Stop all work on one space, or release it
       parameters:
         - $ref: "#/components/parameters/space"
+        - name: Shapeshift-Command
+          in: header
+          description: A random key that is the same in each try of one command. A try with one of the space's last 16 keys changes nothing.
+          schema: { type: string }
       requestBody:
         content: &quarantine
           application/json:

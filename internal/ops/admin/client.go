@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -137,6 +138,15 @@ func (c *Client) try(ctx context.Context, node uint32, method, path, contentType
 	return response, nil
 }
 
+const commandHeader = "Shapeshift-Command"
+
+type commandKey struct{}
+
+// asOneCommand gives all tries of a request one key. A try that has been given up may still be carried out, when its node wakes.
+func asOneCommand(ctx context.Context) context.Context {
+	return context.WithValue(ctx, commandKey{}, rand.Text())
+}
+
 func (c *Client) send(ctx context.Context, base, method, path, contentType string, body io.Reader) (*http.Response, error) {
 	address := strings.TrimSuffix(base, "/") + path
 	request, err := http.NewRequestWithContext(ctx, method, address, body)
@@ -148,6 +158,9 @@ func (c *Client) send(ctx context.Context, base, method, path, contentType strin
 	}
 	request.Header.Set(pulseHeader, "space")
 	request.Header.Set(problemHeader, "line")
+	if key, ok := ctx.Value(commandKey{}).(string); ok {
+		request.Header.Set(commandHeader, key)
+	}
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}

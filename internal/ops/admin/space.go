@@ -155,7 +155,7 @@ func (c *Client) Reapply(ctx context.Context, space string, position uint64, how
 // Quarantine sets a space aside, or releases it.
 func (c *Client) Quarantine(ctx context.Context, space string, quarantined bool) (model.Quarantine, error) {
 	path := "/v1/admin/spaces/" + url.PathEscape(space) + "/quarantine"
-	return Post[model.Quarantine](ctx, c, path, model.Quarantine{Quarantined: quarantined})
+	return Post[model.Quarantine](asOneCommand(ctx), c, path, model.Quarantine{Quarantined: quarantined})
 }
 
 // Move moves a record to another space.

@@ -2,6 +2,7 @@ package space
 
 import (
 	"math/rand/v2"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -30,7 +31,12 @@ type Layout struct {
 	// version is random, and new whenever pages are written. past is new whenever what was true at some position is
 	// rewritten, as it is when histories expire.
 	version, past uint64
+	// commands has a digest of each of the last few keys of [Tx.TakeCommand], oldest first. A leader of release 0.4 drops them.
+	commands string
 }
+
+// commandsTag is that of a layout's later field.
+const commandsTag = 1
 
 // Sizes describe what has been folded.
 type Sizes struct {
@@ -55,7 +61,10 @@ func (l *Layout) encode() string {
 	for _, n := range l.Sizes.numbers() {
 		b = wire.AppendUint(b, *n)
 	}
-	return wire.Freeze(wire.AppendUint(wire.AppendBool(b, l.Quarantined), l.Converted))
+	if b = wire.AppendUint(wire.AppendBool(b, l.Quarantined), l.Converted); l.commands != "" {
+		b = wire.AppendString(wire.AppendUint(b, commandsTag), l.commands)
+	}
+	return wire.Freeze(b)
 }
 
 // DecodeLayout decodes [store.Header.Layout].
@@ -71,6 +80,13 @@ func DecodeLayout(encoded string) (l Layout, _ error) {
 		*n = r.Uint()
 	}
 	l.Quarantined, l.Converted = r.Bool(), r.Uint()
+	for r.More() {
+		if tag, field := r.Uint(), r.Text(); tag == commandsTag {
+			l.commands = strings.Clone(field)
+		} else if tag == 0 {
+			r.Fail()
+		}
+	}
 	if l.Floor > l.Folded || l.Folded > l.Newest || l.FloorEnd > l.FoldedEnd {
 		r.Fail()
 	}

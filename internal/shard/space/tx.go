@@ -2,7 +2,9 @@ package space
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -83,6 +85,20 @@ func (tx *Tx) write(row command.Row) {
 
 // SetQuarantined sets the space aside, or releases it.
 func (tx *Tx) SetQuarantined(quarantined bool) { tx.layout.Quarantined = quarantined }
+
+// A space remembers maxCommands keys, by digests of commandBytes.
+const maxCommands, commandBytes = 16, 8
+
+// TakeCommand notes the key of an operator's command. It reports false if the space has lately had that, and changes nothing then.
+func (tx *Tx) TakeCommand(key string) (isNew bool) {
+	hash, had := sha256.Sum256([]byte(key)), tx.layout.commands
+	digest := string(hash[:commandBytes])
+	if strings.Contains(had, digest) {
+		return false
+	}
+	tx.layout.commands = had[max(len(had)-(maxCommands-1)*commandBytes, 0):] + digest
+	return true
+}
 
 // SetUrgent keeps the transaction from waiting while its shard outpaces a copy of itself. It is for erasures.
 func (tx *Tx) SetUrgent() { tx.urgent = true }

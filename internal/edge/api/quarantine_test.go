@@ -1,0 +1,64 @@
+package api_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+)
+
+// A pausedNode leaves its first request unanswered, and makes that when it wakes. Later ones pass, as if through another node.
+type pausedNode struct{ unread *http.Request }
+
+func (p *pausedNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if p.unread != nil {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	p.unread = r
+	return nil, errors.New("the node is paused")
+}
+
+func (p *pausedNode) wake(t *testing.T) {
+	response := must.Get(http.DefaultTransport.RoundTrip(p.unread.WithContext(t.Context())))
+	if must.Do(t, response.Body.Close()); response.StatusCode != http.StatusOK {
+		t.Fatal(response.Status)
+	}
+}
+
+func TestANodeThatWakesDoesNotUndoALaterQuarantineOrRelease(t *testing.T) {
+	t.Parallel()
+	s, spaces := startSiteOf(t, 1), crews(t)
+	for i, first := range []bool{true, false} {
+		s.desk("ana", spaces[i]).send(1, create("x", `{"title": "Valve"}`))
+		paused, operator := new(pausedNode), s.client()
+		operator.HTTP, operator.Patience = &http.Client{Transport: paused}, time.Minute
+		must.Get(operator.Quarantine(t.Context(), spaces[i], first))
+		must.Get(operator.Quarantine(t.Context(), spaces[i], !first))
+		paused.wake(t)
+		if got := quarantines(t, s.client()); got[spaces[i]] == first {
+			t.Errorf("a late try with %v has left %v", first, got)
+		}
+	}
+}
+
+func TestToReleaseAMisspeltSpaceDoesNotCreateIt(t *testing.T) {
+	t.Parallel()
+	operator := startSiteOf(t, 1).client()
+	must.Get(operator.Quarantine(t.Context(), "north:misspelt", false))
+	if got := quarantines(t, operator); len(got) > 0 {
+		t.Errorf("the spaces are %v", got)
+	}
+}
+
+// quarantines says of each space whether it is in quarantine.
+func quarantines(t *testing.T, operator *admin.Client) map[string]bool {
+	all := map[string]bool{}
+	for _, space := range must.Get(admin.Get[struct{ Spaces []model.Space }](t.Context(), operator, "/v1/admin/spaces")).Spaces {
+		all[space.Name] = space.Quarantined
+	}
+	return all
+}
