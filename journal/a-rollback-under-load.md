@@ -58,6 +58,7 @@ The sweep also replays each visible repair twice, and its own repairs still drop
 ## An independent test
 
 **Review.** A model played random races through publications, changes of merge setting, amendments, rollbacks, new rules and erasures of fields. Each story ran on a real node that stayed up, and on one that was restarted after each such step.
-It found no stale mark or head, but did find [an older bug](bugs/a-conflict-is-missed-once-a-field-no-longer-merges.md). Each of the change's tests fails with its part of the change taken out.
+It found no stale mark or head, but did find [an older bug](bugs/a-conflict-is-missed-once-a-field-no-longer-merges.md). With that mended, 50 stories ended alike. So did 8 in which backlogs raced with the sweep, and 6 had the values that release 0.4 gives.
+Each test of a gain fails with its part of the change taken out.
 Five safeguards could be taken out with no test of the marks failing. `shared_conflicts_test.go` and `merge_settings_test.go` now catch three. None catches a repair that keeps the marks of the fields which it has replayed, or a trim that keeps the heads of items.
 By reading, the new yields come while the space is held, or in a fold's snapshot, so nothing can happen during one that could not before.

@@ -1942,3 +1942,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A program that saved a record back gave a kept reference its file](saving-back-ends-a-doubt.md)
 - [The law that each op counts once failed in about one run of twenty](law-of-counted-ops-fails-after-a-torn-restore.md)
 - [A connected device with a scope never reaches the entry that follows an amendment](a-scoped-device-never-reaches-an-amendments-entry.md)
+- [A conflict was missed once a field no longer merged](a-conflict-is-missed-once-a-field-no-longer-merges.md)
+- [A paused node undid a confirmed release or quarantine when it woke](a-paused-node-undoes-a-release.md)
+- [The sink's trials parted rows that a deferred trigger judges together](a-trial-parts-rows-that-a-deferred-trigger-judges-together.md)
