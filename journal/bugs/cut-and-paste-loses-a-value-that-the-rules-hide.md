@@ -13,3 +13,5 @@
 **What is left.** It goes by the token that sends the edit, since a removal has no base to say what was on show. If that may by then see the price, there is no conflict. To count every field that was ever hidden would have given the office a conflict for each removal. A lease on each `hide` that spares her token would say when she came to see the field. [A script](../../lab/open/scopes/cut-and-paste-loses-a-hidden-price-if-she-is-promoted-before-she-syncs.mjs) shows what is left.
 
 **The test** is `TestTheRemovalOfAnEntryHasNotSeenWhatTheRulesHideInIt`.
+
+**Review.** A model compared these removals with those of a version that lacks the fields, and found [five times the conflicts](removal-conflicts-over-empty-hidden-fields.md). The remover's notice had no hidden value.

@@ -15,3 +15,5 @@
 **What is left.** A seat remembers 32 moves. A cut-off is missed if it is older than those and is known only to a skipped space. So is one whose pointer a node of 0.4 has replaced.
 
 **The test** is `TestACutOutlastsAReturnToASpace`.
+
+**Review.** A model moved jobs at random among five spaces, and checked 324 late edits against the rule. All were right, and so they were through two restores. Beside nodes of 0.4 no honest edit was refused, and 7 of the 44 that should have been were applied, as the page admits. A quarantine of a skipped space held up nothing.

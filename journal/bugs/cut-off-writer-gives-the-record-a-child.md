@@ -11,3 +11,5 @@
 **What it costs.** One more search for such an edit, and for an edit to a child that was added late. The list is a tagged field, which a node of 0.4 skips.
 
 **The tests** are `TestACutCoversAChildThatIsGivenToItsRecord` and `TestALateEditGivesNoChildToARecordThatItIsCutOffFrom`.
+
+**Review.** A model found that late children follow their parents' cut-offs in random moves, and that [an expired move refused honest work](expired-move-of-a-new-parent-cuts-off-a-child.md).

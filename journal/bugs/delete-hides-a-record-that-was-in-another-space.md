@@ -13,3 +13,5 @@
 **What it costs.** Two reads for each record below a delete, if either has moved since the cursor. A child that came by itself, was never written in that space and has moved again gives a needless conflict.
 
 **The tests** are `TestADeleteHasNotSeenARecordThatWasInAnotherSpace`, `TestADeleteHasSeenARecordThatHasMovedOnlySince` and `TestAnEntityIsInUseByARecordThatHasMovedIn`.
+
+**Review.** A model played offline deletes of jobs that their authors had seen whole, after random moves and after 41 in a row. None had a conflict, but [that of a site which had gathered a job did](delete-conflicts-with-children-that-it-had-seen.md).

@@ -11,3 +11,5 @@
 **What it costs.** A token that has a part and any `read` grant sends its patterns twice. An edit that came through a node of 0.4 lacks the claim, and is judged as before.
 
 **The test** is `TestARightToReadTheNewSpaceLiftsNoGuard`.
+
+**Review.** A model played honest late edits, creates and deletes by tokens that hold a part of one space and may read the next, also beside nodes of 0.4. None was refused.

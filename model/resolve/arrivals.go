@@ -61,7 +61,7 @@ func (res *Resolver) workApart(a Arrival, r *Record, above lens.Key, ancestor *R
 		if slot != lens.DeletedSlot {
 			continue
 		}
-		for _, c := range (&step{Resolver: res, by: blindTo(deleter, a.Key)}).unseenWork(a.Table, r, a.Key) {
+		for _, c := range (&step{Resolver: res, by: blindTo(deleter, lens.Exception{Record: a.Key})}).unseenWork(a.Table, r, a.Key) {
 			if c.Position() > a.Left {
 				conflicts = append(conflicts, c)
 			}

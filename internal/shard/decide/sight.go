@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A cursor says how far its writer had read in a space. It covers only what she could read there: no record that was outside her part,
@@ -62,13 +64,32 @@ func (w *work) differsFromBase(write *lens.Write, record *lens.Record) bool {
 // mayHaveBeenHidden reports whether a write is to a field that some rules have hidden, and its base is not what that held at its cursor.
 // The token and the rules of now may not be those under which it was made, so the guards cannot tell.
 func (w *work) mayHaveBeenHidden(op *lens.Op, write *lens.Write) bool {
-	return !write.Increment && w.book.Sight.MayHaveHidden(write.Slot) && w.hasStaleBase(op, write) &&
-		w.differsFromBase(write, w.recordAt(op.Key, op.Seen.Cursor.Position))
+	if write.Increment || !w.book.Sight.MayHaveHidden(write.Slot) || !w.hasStaleBase(op, write) {
+		return false
+	}
+	then := w.recordAt(op.Key, op.Seen.Cursor.Position)
+	return w.differsFromBase(write, then) && w.mayBeStandIn(op, write, then)
+}
+
+// mayBeStandIn is false if a write merges, and its base cannot be what was shown in place of a hidden value. A base also differs from
+// what was stored at its cursor after its author's own edits, and a merge needs the cursor to find its conflicts. No other write does.
+func (w *work) mayBeStandIn(op *lens.Op, write *lens.Write, then *lens.Record) bool {
+	t := w.tx.Translator()
+	slot, base := t.Slot(write.Slot), write.Base.Apply(write.Value)
+	if t.MergeRule(slot, w.run.Version) == "" && !slot.HasItems() || base == value.Null || base == lens.Encoded(slot.Initial()) {
+		return true
+	}
+	isWritten := func(c lens.Cell) bool { return slices.Contains(slot.Field(), t.Slot(c.Slot)) && t.IsChosen(&c) }
+	isOwn := func(c lens.Cell) bool {
+		return c.Position > op.Seen.Cursor.Position && c.Subject == w.stamp.Subject && c.Author == w.stamp.Author && isWritten(c)
+	}
+	// Any other stand-in is a formula's result.
+	return slot.IsStarted() && slices.ContainsFunc(then.Cells, isWritten) && !slices.ContainsFunc(w.marks.Cells(op.Key).Cells, isOwn)
 }
 
 // wasWithheld reports whether a record existed at an op's cursor, and its author could not read it there.
 func (w *work) wasWithheld(op *lens.Op, key lens.Key) bool {
-	return w.wasOutOfPart(op, key) || w.hadYetToArrive(op, key) || w.wasApart(op, key) || len(w.takenHidden(op, key)) > 0
+	return w.wasOutOfPart(op, key) || w.hadYetToArrive(op, key) || w.wasApart(op, key)
 }
 
 // wasApart reports whether a record was in another space than an op's own at its cursor, which then says nothing about its writes.
@@ -85,9 +106,27 @@ func (w *work) wasApart(op *lens.Op, key lens.Key) bool {
 	}
 	// It had set out for that space, but only its present stay has a known beginning.
 	setOut := past.Through(cursor).Last()
-	wasWrittenThere := func(position uint64) bool { return setOut < position && position <= cursor }
-	return setOut != 0 && hasMoved(key) && setOut != own.Through(cursor).Last() && !wasWrittenThere(record.CreatedAt()) &&
-		!slices.ContainsFunc(record.Cells, func(c lens.Cell) bool { return wasWrittenThere(c.Position) })
+	return setOut != 0 && hasMoved(key) && setOut != own.Through(cursor).Last() && !w.hadArrived(key, setOut, cursor)
+}
+
+// hadArrived reports whether a move that began at one position is known to have brought a record by another: by then it had been written,
+// or so had a record above it that made the same move.
+func (w *work) hadArrived(key lens.Key, setOut, cursor uint64) bool {
+	isBetween := func(position uint64) bool { return setOut < position && position <= cursor }
+	for i, line := 0, []lens.Key{key}; i < len(line); i++ {
+		record := w.marks.Record(line[i].Table, line[i].ID).Public()
+		if !record.Exists() || seat.PastOf(w.tx.View, lens.Address{Key: line[i], Home: record.Home}).Through(cursor).Last() != setOut {
+			continue
+		} else if isBetween(record.CreatedAt()) || slices.ContainsFunc(record.Cells, func(c lens.Cell) bool { return isBetween(c.Position) }) {
+			return true
+		}
+		for _, link := range w.tx.Translator().BoundAbove(line[i].Table) {
+			if parent := (lens.Key{Table: link.Table, ID: record.Text(link.Slot)}); parent.ID != "" && !slices.Contains(line, parent) {
+				line = append(line, parent)
+			}
+		}
+	}
+	return false
 }
 
 // takenHidden returns the slots in which others have given values to a record that goes with the entry which an op removes, and which
@@ -102,11 +141,19 @@ func (w *work) takenHidden(op *lens.Op, key lens.Key) (slots []schema.Slot) {
 	for i := 0; !record.Deleted() && i < len(record.Cells); i++ {
 		c := &record.Cells[i]
 		if slot := t.Slot(c.Slot); slices.Contains(w.guarding.guard.Hidden, c.Slot) && c.Subject != w.request.Subject && t.IsChosen(c) &&
-			slot != nil && t.FoldField(slot, record.Cells)[slot.Index].Value != nil {
+			slot != nil && isMissed(slot, t.FoldField(slot, record.Cells)[slot.Index].Value) {
 			slots = append(slots, c.Slot)
 		}
 	}
 	return slots
+}
+
+// isMissed reports whether a value says more than its slot would in a copy that was made without it.
+func isMissed(slot *lens.Slot, v any) bool {
+	if slot.IsStarted() {
+		return items.Hides(v, nil)
+	}
+	return items.Hides(v, slot.Fallback.Decode())
 }
 
 // hadYetToArrive reports whether a record was in another space at a program's cursor. A device's cursor is that of its copy of the record.

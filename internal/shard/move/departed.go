@@ -145,6 +145,12 @@ func cutOff(tx *lead.Tx, row string) (_ lens.Address, isGone bool) {
 	return a, isGone
 }
 
+// HasExpired reports whether a seat left a space at a position that is older than the retention.
+func HasExpired(v *space.View, a lens.Address, left uint64) bool {
+	_, isListed := v.Get(departedRows, departureRow+space.Number(left)+rowOf(a))
+	return left != 0 && !isListed
+}
+
 // LastCut returns where a seat arrived by the last move out of a space, or back to it, that has cut off its writers, or 0.
 // It leaves out the move of the space's present pointer.
 func LastCut(v *space.View, a lens.Address) (arrived uint64) {

@@ -36,6 +36,8 @@ type Place struct {
 	Holders []string `json:",omitempty"`
 	// Detours is the result of [detours], if the seat is not in the space that was asked first.
 	Detours []byte `json:",omitempty"`
+	// HasExpired says that the seat left the space that was asked first longer ago than the retention.
+	HasExpired bool `json:",omitempty"`
 	// LastCut is the [move.LastCut] of the space that has answered.
 	LastCut uint64 `json:",omitempty"`
 	// Skipped are the spaces that the seat has been in since it left the one that was asked first, and that no pointer from there leads to.
@@ -99,6 +101,7 @@ var readSeats = query.Read[seatQuestion, []Place]{
 				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
 			}
 			place.IsCutOff = !place.IsHere() && (!place.Follows || q.Subject != "" && !decide.HadMet(v, q.Subject, place.Left))
+			place.HasExpired = q.From == "" && !place.IsHere() && !place.Follows && move.HasExpired(v, a, place.Left)
 			if q.From != "" && place.Moved {
 				place.LastCut = move.LastCut(v, a)
 			}
@@ -217,7 +220,7 @@ func (s *lookup) ask(ctx context.Context, origin string, asked []waypoint) ([]Pl
 // advance takes in the answer at the pursuit's next waypoint.
 func (p *pursuit) advance(at waypoint, next Place) {
 	next.IsCutOff, next.IsRenumbered = p.place.IsCutOff || next.IsCutOff, p.place.IsRenumbered || next.IsRenumbered
-	next.Held = append(p.place.Held, next.Held...)
+	next.Held, next.HasExpired = append(p.place.Held, next.Held...), p.place.HasExpired || next.HasExpired
 	next.key, next.leftFirst, next.arrivedFirst = p.address.Key, p.place.leftFirst, p.place.arrivedFirst
 	if len(p.route) == 0 && !next.IsHere() {
 		next.leftFirst, next.arrivedFirst = next.Left, next.Arrived

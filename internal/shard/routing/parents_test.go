@@ -168,6 +168,30 @@ func TestALateEditGivesNoChildToARecordThatItIsCutOffFrom(t *testing.T) {
 	n.expect(bo.push(bo.retry(first.Ops)), "ok@b")
 }
 
+func TestAnExpiredMoveOfItsNewParentCutsNobodyOffFromAChild(t *testing.T) {
+	for how, want := range map[string]string{"cut": "forbidden@b forbidden@b", "expired": "ok@b forbidden@b"} {
+		t.Run(how, func(t *testing.T) {
+			n, bo := withReading(t)
+			if n.move(routing.Move{From: a, To: b, CutOff: how == "cut"}, "k"); how == "expired" {
+				n.do(a, func(tx *lead.Tx) { move.Expire(tx, tx.Head(), 100) })
+			}
+			n.moveJob("j", a, b)
+			cy := n.tablet("cy", b)
+			n.expect(cy.push(cy.edit(named("update", "readings", "r", `"job": "k"`))), "ok")
+			n.expect(bo.push(bo.edit(named("update", "readings", "r", `"note": "Leak"`)), bo.edit(update("k", `"count": 1`))), want)
+		})
+	}
+}
+
+func TestALateChildIsCutOffWhenItsParentsMoveGrowsOld(t *testing.T) {
+	n, bo := withReading(t)
+	n.tour("k", a, c, b)
+	left := n.head(a)
+	n.expect(bo.push(bo.edit(named("create", "readings", "late", `"job": "k"`))), "ok@b")
+	n.do(a, func(tx *lead.Tx) { move.Expire(tx, left, 100) })
+	n.expect(bo.push(bo.edit(named("update", "readings", "late", `"note": "Leak"`))), "forbidden@b")
+}
+
 // Cy's tablet has never held the job, so her ops cannot say that it was raised in a third space.
 func TestAnEditFindsARecordWhoseHomeItsAuthorCannotKnow(t *testing.T) {
 	for _, way := range [][]string{{a, b}, {a, b, c}, {a, b, c, b, a}} {

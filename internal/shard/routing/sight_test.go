@@ -81,6 +81,34 @@ func TestADeleteHasSeenARecordThatHasMovedOnlySince(t *testing.T) {
 	}
 }
 
+// atSecond sends one op to the space a at version 2.
+func (n *node) atSecond(d *tablet, text string) string {
+	var op lens.NamedOp
+	e := must.Get(d.next(), json.Unmarshal([]byte(text), &op))
+	e.Version = 2
+	must.Get(d.device.Space(a).Save(e, []lens.NamedOp{op}))
+	run := d.run(e)
+	run.Version, run.Fingerprint = 2, n.Translator().Catalog().Version(2).Fingerprint
+	return codes(d.submit(run))
+}
+
+func TestADeleteHasSeenTheRecordsThatCameWithOneBelowIt(t *testing.T) {
+	n, _ := withReading(t)
+	n.evolve(func(c *schema.Catalog) (schema.Entry, bool, error) {
+		const add = `{version: 2, steps: [{add: jobs.site, type: ref, to: sites, on_delete: cascade}]}`
+		return migration.Publish(c, must.Get(migration.Parse("2.yaml", []byte(add))))
+	})
+	cy := n.tablet("cy", b)
+	n.expect(cy.push(cy.edit(create("his", ""), newPhoto("p", "his"))), "ok")
+	n.moveJob("his", b, a)
+	n.expect(n.atSecond(n.tablet("office", a), update("his", `"site": "t"`)), "ok")
+	ana := n.tablet("ana", a)
+	e := ana.edit(named("delete", "sites", "t", ""))
+	must.Get(n.Move(n.Context(), routing.Move{From: a, To: c, Record: n.keyIn("sites", "t"), Seen: n.head(a)}, nil))
+	n.expect(ana.push(e), "ok@c")
+	n.expect(n.hasConflict(c, "sites", "t"), false)
+}
+
 func TestAnEntityIsInUseByARecordThatHasMovedIn(t *testing.T) {
 	n := startNode(t)
 	n.evolve(func(c *schema.Catalog) (schema.Entry, bool, error) {
@@ -90,20 +118,10 @@ func TestAnEntityIsInUseByARecordThatHasMovedIn(t *testing.T) {
 	office, cy := n.tablet("office", a), n.tablet("cy", b)
 	cy.push(cy.edit(create("j", `"title": "Pump"`)))
 	n.getAhead(a)
-	second := n.Translator().Catalog().Version(2)
-	at2 := func(d *tablet, text string) string {
-		var op lens.NamedOp
-		e := must.Get(d.next(), json.Unmarshal([]byte(text), &op))
-		e.Version = 2
-		must.Get(d.device.Space(a).Save(e, []lens.NamedOp{op}))
-		run := d.run(e)
-		run.Version, run.Fingerprint = 2, second.Fingerprint
-		return codes(d.submit(run))
-	}
-	n.expect(at2(office, named("create", "kinds", "Pump", `"title": "Pump"`)), "ok")
+	n.expect(n.atSecond(office, named("create", "kinds", "Pump", `"title": "Pump"`)), "ok")
 	ana := n.tablet("ana", a)
 	n.moveJob("j", b, a)
-	n.expect(at2(ana, named("delete", "kinds", "Pump", "")), "record_in_use")
+	n.expect(n.atSecond(ana, named("delete", "kinds", "Pump", "")), "record_in_use")
 }
 
 // A story has a letter for each step: the job moves away, its reading is written, the reading's site is deleted, and the job comes back.

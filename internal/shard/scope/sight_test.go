@@ -280,3 +280,63 @@ func TestADeleteHasSeenTheChildrenThatCameWithItsRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRemovalOfAnEntryHasSeenAllButTheHiddenValuesThatItsCopyWouldLack(t *testing.T) {
+	const fields = "name: string, memo: string, tags: {type: array, of: string}, rate: {type: int, default: 20}"
+	for set, want := range map[string][]string{
+		`{"memo": ""}`: nil, `{"tags": []}`: nil, `{"rate": 20}`: nil, `{"memo": "Dear"}`: {"pricer"}, `{"rate": 0}`: {"pricer"},
+	} {
+		for _, record := range []string{"jobs.parts p", "jobs.parts.seals s"} {
+			r := newRig(t, machine.Config{})
+			r.migrate(`{version: 3, steps: [{add: jobs.parts, type: list, of: {` + fields + `, seals: {type: list, of: {` + fields + `}}}}]}`)
+			r.publish(strings.Replace(byAssignee, "version: 1", "version: 3", 1) +
+				"hide: [{collection: jobs.parts, fields: [memo, tags, rate]}, {collection: jobs.parts.seals, fields: [memo, tags, rate]}]")
+			r.dispatch(`create jobs j {"assignee": "ana"}`)
+			write := func(subject string, ops []lens.Op) {
+				expect(t, "a verdict", r.send(decide.Caller{Subject: subject, Author: subject}, 3, ops)[0].Reason, "")
+			}
+			var named []lens.NamedOp
+			must.Do(t, json.Unmarshal([]byte(`[{"op": "create", "collection": "jobs.parts", "id": "p", "parent": "j"},
+				{"op": "create", "collection": "jobs.parts.seals", "id": "s", "parent": "p"}]`), &named))
+			write("maker", must.Get(lower.Resolve(r.trans, 3, named)))
+			write("pricer", r.ops(3, r.head(), "update "+record+" "+set))
+			write("namer", r.ops(3, r.head(), "update "+record+` {"name": "Valve"}`))
+			ana := r.device("ana", nil)
+			ana.sync()
+			expect(t, "her verdict", ana.edit(3, `delete jobs.parts p`), "")
+			var losers []string
+			r.View(depot, func(v *space.View) {
+				for _, conflict := range v.Conflicts(lens.Key{Table: r.trans.Catalog().Version(3).Table("jobs.parts").Slot, ID: "p"}) {
+					losers = append(losers, conflict.Lost.Subject)
+				}
+			})
+			if !slices.Equal(losers, want) {
+				t.Errorf("with %s in %s, the losers are %v", set, record, losers)
+			}
+		}
+	}
+}
+
+func TestToHideATextEndsNoConflictOfASecondOfflineSave(t *testing.T) {
+	for name, start := range map[string]string{"typed": "", "computed": `, from: '"one two three four five"'`} {
+		r := newRig(t, machine.Config{})
+		r.migrate(`{version: 3, steps: [{add: jobs.log, type: string, merge: text` + start + `}]}`)
+		r.publish(strings.Replace(byAssignee, "version: 1", "version: 3", 1) + "hide: [{collection: jobs, fields: [log, title]}]")
+		r.dispatch(`create jobs j {"assignee": "ana"}`)
+		save := func(subject string, read uint64, base, text string) {
+			ops := r.ops(3, read, `update jobs j {"log": "`+text+`"}`)
+			ops[0].Writes[0].Base = value.MakeDiff(must.Get(value.Encode(base)), ops[0].Writes[0].Value)
+			expect(t, "a verdict", r.send(decide.Caller{Subject: subject, Author: subject}, 3, ops)[0].Reason, "")
+		}
+		if start == "" {
+			r.send(decide.Caller{Subject: "maker", Author: "maker"}, 3, r.ops(3, r.head(), `update jobs j {"log": "one two three four five"}`))
+		}
+		read := r.head()
+		save("bo", read, "one two three four five", "one two three four wet")
+		save("cy", read, "one two three four five", "ONE two three four five")
+		save("cy", read, "ONE two three four five", "ONE two three four dry")
+		if got := r.losers("jobs", "j"); len(got) != 1 {
+			t.Errorf("in a %s text, the losers are %v", name, got)
+		}
+	}
+}
