@@ -1945,3 +1945,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A conflict was missed once a field no longer merged](a-conflict-is-missed-once-a-field-no-longer-merges.md)
 - [A paused node undid a confirmed release or quarantine when it woke](a-paused-node-undoes-a-release.md)
 - [The sink's trials parted rows that a deferred trigger judges together](a-trial-parts-rows-that-a-deferred-trigger-judges-together.md)
+- [A delete had a conflict with children that its author had seen](delete-conflicts-with-children-that-it-had-seen.md)
+- [An expired move of a record's new parent got a late edit refused](expired-move-of-a-new-parent-cuts-off-a-child.md)
+- [Hiding a text from some users dropped the conflicts of those who saw it](hiding-a-text-drops-its-conflicts.md)
+- [The removal of an entry had conflicts over empty hidden fields, and over visible ones](removal-conflicts-over-empty-hidden-fields.md)

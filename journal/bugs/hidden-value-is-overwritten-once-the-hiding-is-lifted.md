@@ -13,4 +13,4 @@ It costs one look at the record's history for a write to such a slot whose base 
 
 **Review.** A second model read the change for needless conflicts among those who see the field, and played no new story. A form from an older copy, a second pending write and a field that follows a formula all go by the cursor, or meet no claim. One case is left: if an earlier pending write of hers to a field that was ever hidden is rejected, the next one's base is a value that the field never had. That is a conflict with the value that she had seen, and loses nothing.
 
-**Review.** A model played the same offline edits on hidden and plain fields, by users who saw both. Numbers, sums, sets and lists agreed, but [a text lost conflicts](hiding-a-text-drops-its-conflicts.md). Once that was mended, 120 stories agreed, with forms and restores among them.
+**Review.** A model played the same offline edits on hidden and plain fields, by users who saw both. Numbers, sums, sets and lists agreed, but [a text lost conflicts](hiding-a-text-drops-its-conflicts.md). Once that was mended, 220 stories agreed, with forms, restores and formulas among them.
