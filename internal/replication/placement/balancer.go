@@ -26,8 +26,8 @@ const (
 	// Load beyond fullLoad counts twice, since the handover's own work would then join a queue. Such a taker needs fullMargin,
 	// or it would be the next to give.
 	fullLoad, fullMargin = 0.9, 0.25
-	// While a share of mostNodes are asked for overload of their CPU, handovers would only add work. So it is for as long again, up to
-	// aftermath samples, since a node that has just worked off its queue only seems to have room.
+	// While at least a share of mostNodes are asked for overload of their CPU, handovers would only add work. So it is for as long again,
+	// up to aftermath samples, since a node that has just worked off its queue only seems to have room.
 	mostNodes, overload, aftermath = 0.75, 1.0, 30
 	// A node that uses takerBusy of its CPU has none to spare.
 	takerBusy = 0.85
@@ -91,7 +91,7 @@ func (b *Balancer) Plan(m *Map, usages map[string]Usage, view View) (handovers [
 	}
 	carriers := b.weigh(m, newSample(len(m.Groups), usages), view)
 	slices.SortStableFunc(carriers, func(x, y *carrier) int { return cmp.Compare(y.load(), x.load()) })
-	if len(carriers) > 0 && carriers[int(mostNodes*float64(len(carriers)-1))].load() >= overload {
+	if len(carriers) > 0 && carriers[int(math.Ceil(mostNodes*float64(len(carriers))))-1].load() >= overload {
 		b.overloaded = min(b.overloaded+1, aftermath)
 	} else {
 		b.overloaded = max(b.overloaded-1, 0)

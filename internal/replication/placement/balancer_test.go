@@ -198,6 +198,23 @@ func TestNoShardMovesAsAnOverloadEndsButOneDoesIfANodeStaysBehind(t *testing.T) 
 	}
 }
 
+func TestAnIdleNodeRelievesTheRestOfASmallCluster(t *testing.T) {
+	for why, change := range map[string]func(*scene){
+		"the third is down":       func(s *scene) { s.set(2, Silent); delete(s.usages, name(2)); s.view = s.world.view() },
+		"the third is overloaded": func(s *scene) { s.setBusy(1, 2) },
+	} {
+		s := newScene(t)
+		for _, node := range []int{0, 2} {
+			s.change(node, func(u *ShardUsage) { u.Queued = 2 * u.Done })
+		}
+		s.setBusy(0.2, 1)
+		change(s)
+		if handovers, _ := s.play(5); handovers == nil || handovers[0].To != name(1) {
+			t.Errorf("%s, and the handovers are %+v", why, handovers)
+		}
+	}
+}
+
 // playDear plays a shard that fills whichever node leads it, among others that take little. It returns how often that one moves.
 func playDear(t *testing.T, othersWork int, stolen float64, seconds int) (moves int) {
 	const dear = 1
