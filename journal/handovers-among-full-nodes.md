@@ -71,6 +71,31 @@ These had three or six seeds each, and the other constants as they then stood.
 
 The earlier simulation's hosts never stole over half, so that exception lets nothing pass which it would have caught. A shard that leaves such a host at once is what keeps the p99 under 4 s.
 
+## Review
+
+A second model read the change, and played the simulation on 20 seeds from 28001003, which it drew at random. Each figure is the median, and then the worst. "Before" is the balancer of b8a5b860d, in the present simulation. The last column is how many seeds would break a limit of the tests.
+
+| | Before: moves | p99, in seconds | After: moves | p99 | Seeds over a limit |
+|---|---|---|---|---|---|
+| 8% of steal | 47; 71 | 0.4; 0.6 | 42; 64 | 0.5; 0.8 | None |
+| 18% of steal | 141; 176 | 1.6; 2.4 | 120; 167 | **2.1; 5.3** | 1 for its p99 |
+| Nearly full, on old records | 282; 305 | 5.0; 14 | **131; 193** | 5.2; 11 | 4 for moves, and 1 for its p99 |
+| Overloaded, with 18% of steal | 104; 163 | 70; 94 | 51; 85 | **92; 102** | No test |
+| Five times the storm, on uneven machines | 3; 12 | | 0; 5 | | **8,** since something moved |
+| 30 s after a machine slows (the slowest return) | 0; 1 | 0.1; 0.4 | 0; 1 | 0.2; 0.8 | 1, for a move |
+| Three nodes | 2; 7 | 0.2; 5.3 | 2; 6 | 0.3; 6.0 | No test |
+| Nine nodes, of which one loses two thirds of its speed in the storm | 5; 8 | 0.1; 0.5 | 5; 9 | 0.1; 1.4 | No test |
+
+On calm hosts the busiest node has 1.22 times the mean and at worst 1.30, where it had 1.29 and 1.46. Five seeds are over the test's 1.25. No shard moved twice in a minute in any run, where up to 116 had.
+
+**So the gains and the costs hold, but the limits below are those of the tests' own seeds.** They catch a change for the worse, and are not bounds. The tests are deterministic, and passed 24 times on three crowded cores. Their limits are as strict as the table says.
+
+"After" includes the fix to [a bug of small clusters](bugs/full-node-is-never-relieved-while-a-node-is-down.md) that the review found. That changed only the overloaded row, from 44 moves and 94 s.
+
+**Steal that lasts is taken for a spell.** Five machines that always lost 45% kept their 24 shards for a calm seven minutes, where they had shed ten. In the storm that followed the p99 was at most 0.3 s against 0.2, so we left that, and the manual now says so.
+
+**On three real nodes under load,** one that was stopped nine tenths of the time led nothing after 1.3 to 2.3 s, and one that hung after 1.6 to 1.7 s. Both got their shares back, and an idle cluster was even within 3 s of a restart. It was the same with TLS, and beside two nodes of 0.4. Outside those faults no shard moved to and fro, and no run had a violation.
+
 ## The sweep
 
     go run ./lab/bench/node -cores 1 -pin 0 -capacity 12666 -loads 4,8+kill sweep

@@ -11,3 +11,5 @@
 **Test.** `TestAPressedNodeDoesNotHoldBackTheDevicesOfAShardThatItHasHadToGiveUp` in `internal/edge/gateway`.
 
 **Cost.** The taker spends up to 6% of its CPU on their handshakes, in place of 2%, for a third of the time.
+
+**Review.** A second model read the change. The two allowances together never exceed the full pace, and the changed tests are as strict as they were, and passed 24 times on three crowded cores. The manual still gave the slower pace for these devices, and now does not. The pace was not measured on real nodes.

@@ -11,3 +11,5 @@
 **Test.** `TestNodesThatAreAllNearlyFullDoNotPassShardsAround` and `TestNoShardMovesAsAnOverloadEndsButOneDoesIfANodeStaysBehind` in `internal/replication/placement`, whose other limits are as strict as before the rule.
 
 **Cost.** In the simulation, hosts that steal 18% have a p99 of 2.2 s where they had 1.6, and 90 s against 65 in an overload. A nearly full cluster still moves about 60 shards a minute, each of them once.
+
+**Review.** A second model found that it holds [on new seeds and on real nodes](../handovers-among-full-nodes.md#review), but that it had caused [a bug in small clusters](full-node-is-never-relieved-while-a-node-is-down.md).

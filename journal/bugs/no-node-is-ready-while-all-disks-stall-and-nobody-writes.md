@@ -11,3 +11,5 @@
 **Test.** `TestNodesWhoseDisksAllStallWhileNobodyWritesKeepTheirClients` in `internal/replication/cluster`.
 
 **Cost.** A node takes no leadership for five seconds after such a sync, as after any other that is so slow.
+
+**Review.** A second model made every sync of three real nodes take 18 s, while they were only read. One or two failed `/readyz` for up to five seconds, but never all three, and all were ready again while the stall lasted. With one slow disk and writes, that node lost its shards and its readiness, and got both back. The test passed 24 times on three crowded cores.

@@ -11,3 +11,5 @@
 **Test.** `TestATestOfTheLinkIsGivenUpAsSoonAsTheNodeIsHeard` in `client/session`, and `TestAHandshakeThatItsClientHasGivenUpIsNotBegun` in `internal/edge/socket`.
 
 **Cost.** One more system call for each connection with TLS.
+
+**Review.** A second model read both changes for races, and found none: a test is only given up after the node has been heard. It then starved, hung and restarted nodes with TLS under 360 simulated devices, whose longest stall was 1.7 s, with no violation. Both tests passed 24 times on three crowded cores. It did not try a proxy, or a frozen zone with real Go clients.
