@@ -1949,3 +1949,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An expired move of a record's new parent got a late edit refused](expired-move-of-a-new-parent-cuts-off-a-child.md)
 - [Hiding a text from some users dropped the conflicts of those who saw it](hiding-a-text-drops-its-conflicts.md)
 - [The removal of an entry had conflicts over empty hidden fields, and over visible ones](removal-conflicts-over-empty-hidden-fields.md)
+- [A full node was never relieved while one of three was down](full-node-is-never-relieved-while-a-node-is-down.md)

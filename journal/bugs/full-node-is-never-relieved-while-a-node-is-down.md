@@ -11,3 +11,10 @@
 **Test.** `TestAnIdleNodeRelievesTheRestOfASmallCluster` in `internal/replication/placement`. Two full nodes beside an idle one showed the bug only there. On real nodes their loads wavered, and a shard moved in the end.
 
 **Cost.** After an overload of three nodes, the wait of up to 30 s now begins when the first has drained, and not the second. [The simulation's figures](../handovers-among-full-nodes.md#review) hardly change.
+
+We played the sweep of overload once at each of two loads, with three nodes on one core. The machine was busy, so the generator was late in three of the four runs, and their rates say little. No run collapsed.
+
+| Edits offered a second | Before: worst 10 s; handovers for load | After |
+|---|---|---|
+| 32,000 | 11,006; 0 | 11,360; 0 |
+| 64,000, with a kill | 7,811; 0 | 13,648; **5,** all late in the drain and to nodes with room |
