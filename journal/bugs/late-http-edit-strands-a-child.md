@@ -11,3 +11,5 @@
 **The test** is `TestALateEditCannotGiveAChildAParentThatHasStayed` in `internal/edge/api`.
 
 **The cost** is one more read for each parent of an edit that has followed its records. Children that were stranded already stay so.
+
+**Review.** A model that had not written this sent nine kinds of late edit and upsert to a moved child with a second parent that had stayed. Each ended as in release 0.4, so an edit that only repeats that parent is still applied, and so is one that gives another such second parent.

@@ -13,3 +13,5 @@ The first design was to refuse at the start, and print a `GRANT`. That would hav
 
 **The cost.** Such a delete takes two more statements. One that is undone has fired the other table's triggers, and locked its rows for a moment. With `track_counts = off` the source still needs the grant.
 A role that may read only some of the child's own columns still cannot delete its row. That is meant: the row could not be put back whole when its record is restored. The guide says so.
+
+**Review.** A model that had not written this ran its test on PostgreSQL 14 too, where it passes. For a table that the role can read, it found [a race with the office's own commit](source-delete-cascades-to-a-row-that-is-being-committed.md).

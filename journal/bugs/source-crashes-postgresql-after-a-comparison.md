@@ -12,3 +12,5 @@ It seems that a WAL sender keeps the description of a table which it has cached,
 **The test** is `TestTheStreamReadsRowsFromBeforeAComparisonByTheirOwnColumns`, which crashed its server without the fix.
 
 **The cost** is one connection for each copy.
+
+**Review.** A model that had not written this changed columns between numbers and text under load, on PostgreSQL 14.23 and 18.7, and neither crashed. On 14.23, 92 of the package's 99 tests pass. Five of the others use SQL of a later release or expect it, one expects a generated column to be published, and one expects the last check of a copy to wait for a lock, which it does not there.

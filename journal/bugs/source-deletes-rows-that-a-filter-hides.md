@@ -12,3 +12,5 @@ To evaluate the filter on the row was the other option. The row may lack the col
 **The test** is `TestOnlyAnEditFromTheFieldRemovesARowPastAFilter`.
 
 **The cost.** If the log has been trimmed before the source reads such an edit, the row is listed and not deleted. Rows that were deleted already are kept whole in the source's shadows, and come back if their records show again.
+
+**Review.** A model that had not written this found that a row was still deleted [after a removal that had been undone](source-deletes-a-filtered-row-for-a-removal-that-was-undone.md). To delete and restore its parent did no harm.

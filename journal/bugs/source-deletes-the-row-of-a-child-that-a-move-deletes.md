@@ -11,3 +11,5 @@
 **The test** is `TestAMoveDeletesNoRowOfAChildThatItsOtherParentHides`.
 
 **The cost.** If such a child was deleted while it was hidden, or the log was trimmed before the source read that, an operator must delete its row.
+
+**Review.** A model that had not written this played the story while the source was stopped, so that the delete and the move came in one round. The row stayed, and was listed. It found that [a child whose parent was set to null](source-deletes-a-row-that-was-taken-off-its-parent.md) lost its row.

@@ -22,3 +22,5 @@ And the stream brings a commit as soon as it is in the WAL, while its session ma
 **The tests** are `TestAComparisonWaitsForNoOpenTransactionAndCountsEachOnce` and `TestACommitIsSentOnlyOnceTheDatabaseShowsIt`. `TestAComparisonWaitsForTheSlotOfAnEarlierOne` now changes the publication, and `TestARewriteAfterTheSnapshotDeletesNothing` adds an enum, since a rewrite no longer makes the slot that they are about. They demand the same. The second also had to see a wait of 100 ms, and missed it in one of 24 runs on busy cores, so it now goes on if that wait has ended.
 
 **The cost** is one small query for each batch of the stream, and a backlog from before a comparison is read once more.
+
+**Review.** A model that had not written this ran six sessions with open and prepared transactions against real processes, on PostgreSQL 14.23 and 18.7, while tables were converted, rewritten and repartitioned, an enum was renamed, and the source was killed. One run began under release 0.4. In 5,806 transactions, 48 copies and 22 kills, every addition counted once, no row was lost, and no server crashed. It added `TestARewriteAfterAnOrdinarySnapshotDeletesNothing`. A real standby was not tried.

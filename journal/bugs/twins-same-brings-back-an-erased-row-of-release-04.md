@@ -14,3 +14,5 @@
 
 **What is left.** Release 0.2 hashed the ignored cells too. Once those have changed and the record has been erased, neither the file nor the cluster has what went into the id, so no row can be known for its twin.
 Without `--twins`, every new row is then bad. With `--twins same` it is imported, with a warning. To refuse it there too would stop all new rows for good after any erasure, since an id does not show which release made it.
+
+**Review.** A model that had not written this agrees about erased records. The argument does not cover a record that has moved, whose values are still in its new space. An import could look there, if its token may. That has not been tried.

@@ -24,3 +24,5 @@ These ways to keep one were weighed, and none was built:
 For a record of release 0.4 no fix is possible. A cell that was empty and one that had the default left the same bytes, so to write the one would overwrite somebody's work with the other, from an unchanged file.
 
 **Review.** An independent test, by a model, played 119 random nights of upserts into a union, with shared ids and with edits between. Release 0.4 dropped three changed cells, and this fix none. Both fail alike on [a union's lists](upsert-into-a-union-takes-every-list-for-the-last-sources.md), and on [its moved records](upsert-into-a-union-drops-the-row-of-a-moved-record.md).
+
+**Review.** Another model checked the argument about release 0.4. Its create of a row does keep a cell that equals the default. But a cell that was filled so on a later night left nothing, so a record that lacks the cell may be either, and the conclusion stands.

@@ -15,3 +15,5 @@ If several sources have had the id, and one record has moved or been erased, a r
 **Test.** `TestAUnionsRowFollowsItsOwnRecordToAnotherSpace` in `internal/ops/cli`.
 
 **Cost.** One more request for each source and 1,000 ids, and one for each moved record. It needs nothing new of a node.
+
+**Review.** A model that had not written this played three nights on 527 random records of a union with shared ids, lists, edits and moves, 129 of them through an upgrade from 0.4. No row reached the wrong record, where 0.4 gave 21 wrong results for those 129. A row with a shared id and no kind is bad once either record has moved, even if it is unchanged. It found [one wrong write](unchanged-upsert-overwrites-a-default-in-somebody-elses-record.md), which is not special to unions.

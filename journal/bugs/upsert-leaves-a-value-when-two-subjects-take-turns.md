@@ -17,3 +17,5 @@ The files, the tokens and the requests are the same in both stories, byte for by
 
 The value is not left wholly unseen. Bo's run opened a conflict that holds `open`, and Ana's counts the record among those that keep what others have written. Give each source one subject, and keep it.
 The script is `lab/open/office/value-is-left-when-two-subjects-take-turns.mjs`.
+
+**Review.** A model that had not written this agrees that no rule can be right in both stories, and that the bug of release 0.4 was the worse.

@@ -171,3 +171,20 @@ func TestAnErasedEntryIsNotMadeAgainInAUnionAfterAMove(t *testing.T) {
 		}
 	})
 }
+
+func TestACellThatEqualsTheDefaultIsKnownFromTheFirstUpsertOfSomebodyElsesRecord(t *testing.T) {
+	atDesk(t, func(d importDesk) {
+		d.publish(2, "{add: parts.priority, type: int, default: 3}")
+		for _, id := range []string{"same", "renamed"} {
+			d.writeAs("ana", 2, lens.NamedOp{Op: "create", Collection: "parts", ID: id, Set: map[string]any{"title": "Leak"}})
+		}
+		const file = "id,title,priority\nsame,Leak,3\nrenamed,Burst,3\n"
+		d.upsert(file, 1, "--version=2")
+		for _, id := range []string{"same", "renamed"} {
+			d.work(2, id, map[string]any{"priority": 1})
+		}
+		d.succeed("a.csv", file, "2 already there", "--upsert", "--version=2")
+		d.shows("parts", "same", "priority", 1)
+		d.shows("parts", "renamed", "priority", 1)
+	})
+}

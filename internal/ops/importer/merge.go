@@ -99,7 +99,7 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 	}
 	needsNoWrite := isUnchanged || isStored
 	followsFormula := isStored && f.isComputed()
-	isNews := !isUnchanged && (v != nil || !followsFormula) || v != nil && m.it.lacks(given, path)
+	isNews := !isUnchanged && (v != nil || !followsFormula) || v != nil && (base == nil || m.it.lacks(given, path))
 	isSaid := needsNoWrite && isNews && given.canSay(path)
 	if isSaid && followsFormula && !isUnchanged {
 		m.pin(stored, path)

@@ -3,7 +3,9 @@ package source
 import (
 	"context"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // This file is about the records that the source's version does not show.
@@ -56,11 +58,37 @@ func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting
 		}
 		return staysWithParent, err
 	}
-	// It may be hidden with some other record, or its parent may have just been restored. A filter may hide it for the row's own values.
-	if seen.Absence == admin.Hidden && k.id != "" || seen.Absence == admin.Filtered && !f.leads[own].IsRemoval {
+	if seen.Absence == admin.Hidden { // with a record that the row does not name, or its parent has just been restored
 		return isReported, nil
+	} else if seen.Absence == admin.Filtered && removal == isRemoved {
+		if isTheirs, err := f.hasLeftByTheField(ctx, t, id, seen.Space); err != nil || !isTheirs {
+			return isReported, err
+		}
 	}
 	return removal, nil
+}
+
+// hasLeftByTheField reports whether an edit from the field is why a filter hides a record. The row's own values may be the cause
+// even after such an edit, if that has been undone since, so it must be the last by which the record has left the version.
+func (f *fates) hasLeftByTheField(ctx context.Context, t *table, id, space string) (isTheirs bool, _ error) {
+	if !f.leads[key{t.name, id}].IsRemoval {
+		return false, nil
+	}
+	for after := new(model.Cursor); after != nil; {
+		page, err := f.Client.History(ctx, space, t.shape.Name, id, f.Version, after.Position)
+		if admin.Is(err, model.NoRecord) { // it has just left
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		for _, event := range page.History {
+			if op := event.Translated; op != nil && op.ID == id && op.Collection == t.shape.Name && op.Op == lens.Delete.String() {
+				isTheirs = event.Author != "" && event.Author != f.state.Writer
+			}
+		}
+		after = page.Next
+	}
+	return isTheirs, nil
 }
 
 // mayBeRemoved reports whether a record's absence can be the field's doing. One that is merely missing may have been lost.

@@ -195,3 +195,35 @@ func TestARecordThatWaitsForItsRowIsNotForgottenForNewsOfItsIDElsewhere(t *testi
 	w.sql("ALTER TABLE wo DROP CONSTRAINT dry; UPDATE shapeshift_source.problems SET retry = now()")
 	w.selects("Leak a", "SELECT title, crew FROM wo WHERE id = 'hers'")
 }
+
+func TestARowThatHasBeenTakenOffItsParentDoesNotGoWithThat(t *testing.T) {
+	w := newWorld(t)
+	w.sql(visits)
+	w.follow(w.withVisits())
+	w.shows("d1:a", "visits", "v1", fields{"job": "j1"})
+	w.sql("UPDATE visit SET job = NULL WHERE id = 'v1'")
+	w.selects("v1 to_cluster", problems)
+	w.writes("d1:a", "delete", "jobs", "j1", nil)
+	w.passes()
+	w.selects("j1; v1", "SELECT id FROM shapeshift_source.problems WHERE kind = 'deleted' ORDER BY id")
+	w.selects("v1; v2", "SELECT id FROM visit ORDER BY id")
+}
+
+func TestARemovalThatHasBeenUndoneRemovesNoRowPastAFilter(t *testing.T) {
+	w := newWorld(t)
+	w.sql(visits)
+	w.publishes(`{version: 3, steps: [{filter: visits, where: 'remark != "Void"'}]}`)
+	s := w.withVisits()
+	s.Version, s.Columns = 3, []string{"status=state"}
+	stop := w.follow(s)
+	w.hears("following")
+	stop()
+	w.writes("d1:a", "delete", "visits", "v1", nil)
+	w.writes("d1:a", "restore", "visits", "v1", nil)
+	w.writes("d1:a", "update", "visits", "v2", fields{"remark": "Void"})
+	w.writes("d1:a", "update", "visits", "v2", fields{"remark": "Seen"})
+	w.sql("UPDATE visit SET remark = 'Void'")
+	w.follow(s)
+	w.selects("v1 deleted; v2 deleted", problems)
+	w.selects("v1; v2", "SELECT id FROM visit ORDER BY id")
+}

@@ -34,3 +34,20 @@ func TestADeleteChangesNoRowThatTheRoleCannotRead(t *testing.T) {
 		})
 	}
 }
+
+// The trigger holds a delete that has begun until the ledger's row has been committed. That row's own lock would do so for only 100 ms.
+func TestADeleteChangesNoRowThatIsCommittedWhileItWaits(t *testing.T) {
+	w := newWorld(t)
+	w.sql(`CREATE TABLE ledger (part text REFERENCES part ON DELETE CASCADE);
+		CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END $$;
+		CREATE TRIGGER linger BEFORE DELETE ON part FOR EACH STATEMENT EXECUTE FUNCTION linger()`)
+	w.start()
+	open := w.begins("SELECT pg_advisory_xact_lock(7); INSERT INTO ledger VALUES ('p1')")
+	w.writes("d1:a", "delete", "jobs.parts", "p1", nil)
+	w.selects("t", `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory')
+		OR EXISTS (SELECT FROM shapeshift_source.problems WHERE reason LIKE '%lock timeout%')`)
+	must.Get(open.Exec(t.Context(), "COMMIT"))
+	w.selects("p1", `UPDATE shapeshift_source.problems SET retry = now();
+		SELECT id FROM shapeshift_source.problems WHERE reason LIKE '%other rows refer to it%'`)
+	w.selects("p1", "SELECT part FROM ledger")
+}

@@ -58,8 +58,8 @@ type storedRow struct {
 	texts   map[string]*string
 }
 
-// readRows adds those of some rows that exist. Their ids must fit the key's type.
-func (r *session) readRows(ctx context.Context, into map[key]storedRow, t *table, ids []string, columns []*column) error {
+// readRows adds those of some rows that exist. Their ids must fit the key's type. The lock is a clause such as FOR UPDATE, or empty.
+func (r *session) readRows(ctx context.Context, into map[key]storedRow, t *table, ids []string, columns []*column, lock string) error {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -73,8 +73,8 @@ func (r *session) readRows(ctx context.Context, into map[key]storedRow, t *table
 		args, arrays, names = append(args, texts), append(arrays, fmt.Sprintf("$%d::text[]", i+1)), append(names, fmt.Sprint("k", i))
 		matches = append(matches, fmt.Sprintf("t.%s = k.k%d::%s", c.quoted(), i, c.sqlType))
 	}
-	rows, _ := r.conn.Query(ctx, fmt.Sprintf(`SELECT k.at, found.* FROM unnest(%s) WITH ORDINALITY k(%s, at), LATERAL (SELECT t.xmin%s FROM %s t WHERE %s OFFSET 0) found`,
-		strings.Join(arrays, ", "), strings.Join(names, ", "), joined(columns, ", t.%s", ""), t.name, strings.Join(matches, " AND ")), args...)
+	rows, _ := r.conn.Query(ctx, fmt.Sprintf(`SELECT k.at, found.* FROM unnest(%s) WITH ORDINALITY k(%s, at), LATERAL (SELECT t.xmin%s FROM %s t WHERE %s OFFSET 0 %s) found`,
+		strings.Join(arrays, ", "), strings.Join(names, ", "), joined(columns, ", t.%s", ""), t.name, strings.Join(matches, " AND "), lock), args...)
 	var at int
 	_, err := pgx.ForEachRow(rows, append([]any{&at}, make([]any, 1+len(columns))...), func() error {
 		cells := rows.RawValues()
@@ -102,7 +102,7 @@ func (r *session) rowVersions(ctx context.Context, keys []key) (map[key]storedRo
 			}
 		}
 		if err == nil {
-			err = r.readRows(ctx, rows, t, ids, nil)
+			err = r.readRows(ctx, rows, t, ids, nil, "")
 		}
 	}
 	return rows, err
@@ -110,12 +110,13 @@ func (r *session) rowVersions(ctx context.Context, keys []key) (map[key]storedRo
 
 func byNumber(a, b *column) int { return int(a.number - b.number) }
 
-// readTexts gives some writes their [write.texts].
+// readTexts gives some writes their [write.texts]. It locks a row whose delete could cascade: a delete that had to wait for a transaction
+// would not see the rows by which that refers to it, and would take those along.
 func (r *session) readTexts(ctx context.Context, writes []*write) error {
 	rows := map[key]storedRow{}
 	for _, t := range r.tables {
 		var ids []string
-		columns := map[string]*column{}
+		columns, lock := map[string]*column{}, ""
 		for _, c := range t.key {
 			columns[c.name] = c
 		}
@@ -123,14 +124,16 @@ func (r *session) readTexts(ctx context.Context, writes []*write) error {
 			if w.table != t {
 				continue
 			}
-			ids = append(ids, w.id)
+			if ids = append(ids, w.id); w.verb == remove && len(t.cascades) > 0 {
+				lock = "FOR UPDATE"
+			}
 			for _, c := range t.restorable {
 				if _, isWritten := w.columns[c.name]; isWritten || w.verb == remove {
 					columns[c.name] = c
 				}
 			}
 		}
-		if err := r.readRows(ctx, rows, t, ids, slices.SortedFunc(maps.Values(columns), byNumber)); err != nil {
+		if err := r.readRows(ctx, rows, t, ids, slices.SortedFunc(maps.Values(columns), byNumber), lock); err != nil {
 			return blame(err)
 		}
 	}

@@ -2,6 +2,8 @@ package source_test
 
 import (
 	"context"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -79,4 +81,37 @@ func TestTheStreamReadsRowsFromBeforeAComparisonByTheirOwnColumns(t *testing.T) 
 	w.shows("d1:a", "jobs", "j4", fields{"minutes": 2000000000})
 	w.passes()
 	must.Do(t, watcher.Ping(t.Context()))
+}
+
+// A herald runs a function when the source is first about to copy.
+type herald struct {
+	*world
+	first func()
+}
+
+func (h herald) Say(message string) {
+	if h.world.Say(message); strings.HasPrefix(message, "copying") {
+		h.first()
+	}
+}
+
+// The rewrite commits once the copy waits for it, and so after the snapshot, to which its table then looks empty.
+func TestARewriteAfterAnOrdinarySnapshotDeletesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorldAt(t, ownServer(t))
+	w.startAndStop()
+	w.sql("ALTER TABLE part ALTER qty TYPE bigint; UPDATE part SET qty = 3")
+	s, committed := w.source(), make(chan error, 1)
+	s.Observer = herald{w, sync.OnceFunc(func() {
+		rewriter := w.begins("ALTER TABLE part ADD token uuid DEFAULT gen_random_uuid()")
+		go func() {
+			_, err := rewriter.Exec(t.Context(), `DO $$ BEGIN
+				WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = 'part'::regclass) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$; COMMIT`)
+			committed <- err
+		}()
+	})}
+	w.follow(s)
+	w.shows("d1:a", "jobs.parts", "p1", fields{"qty": 3})
+	must.Do(t, <-committed)
+	w.hasNoDeletes()
 }
