@@ -92,7 +92,10 @@ func (c *copying) takeOrdinarySnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.isWhole, err = c.checkNoneTruncated(ctx, taken.End); err != nil {
+	// A commit flushes the WAL past the snapshot. The slot's reader would otherwise wait for the rest of an open transaction's last record.
+	if err := c.emit(ctx, ""); err != nil {
+		return err
+	} else if c.isWhole, err = c.checkNoneTruncated(ctx, taken.End); err != nil {
 		return err
 	} else if !c.isWhole {
 		return c.stream.exec(ctx, "ROLLBACK").Close()

@@ -96,6 +96,7 @@ func (h herald) Say(message string) {
 }
 
 // The rewrite commits once the copy waits for it, and so after the snapshot, to which its table then looks empty.
+// Its WAL is not flushed until then, and the copy must not wait for PostgreSQL to do that in its own time.
 func TestARewriteAfterAnOrdinarySnapshotDeletesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorldAt(t, ownServer(t))
@@ -106,7 +107,8 @@ func TestARewriteAfterAnOrdinarySnapshotDeletesNothing(t *testing.T) {
 		rewriter := w.begins("ALTER TABLE part ADD token uuid DEFAULT gen_random_uuid()")
 		go func() {
 			_, err := rewriter.Exec(t.Context(), `DO $$ BEGIN
-				WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = 'part'::regclass) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$; COMMIT`)
+				WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = 'part'::regclass) LOOP PERFORM pg_sleep(0.001); END LOOP;
+				ASSERT pg_snapshot_xmax(pg_current_snapshot()) > pg_current_xact_id(), 'no commit has flushed the WAL for the copy'; END $$; COMMIT`)
 			committed <- err
 		}()
 	})}
