@@ -1950,3 +1950,8 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Hiding a text from some users dropped the conflicts of those who saw it](hiding-a-text-drops-its-conflicts.md)
 - [The removal of an entry had conflicts over empty hidden fields, and over visible ones](removal-conflicts-over-empty-hidden-fields.md)
 - [A full node was never relieved while one of three was down](full-node-is-never-relieved-while-a-node-is-down.md)
+- [A comparison waits for the WAL of an open transaction](source-comparison-waits-for-the-wal-of-an-open-transaction.md)
+- [The source's delete cascades to a row that is just being committed](source-delete-cascades-to-a-row-that-is-being-committed.md)
+- [The source deletes a filtered row for a removal that has been undone](source-deletes-a-filtered-row-for-a-removal-that-was-undone.md)
+- [The source deletes a row that the database has taken off its parent](source-deletes-a-row-that-was-taken-off-its-parent.md)
+- [An unchanged upsert overwrites a field that had its default, in a record that no import made](unchanged-upsert-overwrites-a-default-in-somebody-elses-record.md)

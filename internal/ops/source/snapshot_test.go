@@ -95,6 +95,15 @@ func (h herald) Say(message string) {
 	}
 }
 
+// Trouble makes a commit, since an attempt that fails early makes none, and the next then waits for the table at once.
+func (h herald) Trouble(err error) {
+	h.world.Trouble(err)
+	if conn, err := pgx.Connect(h.Context(), h.database); err == nil { // or the test has ended
+		defer conn.Close(context.Background())
+		_, _ = conn.Exec(h.Context(), "SELECT pg_current_xact_id()")
+	}
+}
+
 // The rewrite commits once the copy waits for it, and so after the snapshot, to which its table then looks empty.
 // Its WAL is not flushed until then, and the copy must not wait for PostgreSQL to do that in its own time.
 func TestARewriteAfterAnOrdinarySnapshotDeletesNothing(t *testing.T) {
