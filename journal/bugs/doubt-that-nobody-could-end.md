@@ -6,11 +6,11 @@
 
 **Cause.** Only her own device could end a doubt, as it uploaded the file. In all three the doubt was made when that upload was long over, and it had left no proof, or the restore had lost that.
 
-**Fix.** A doubt keeps her claims until she has proved the file. If only doubts keep a colleague from a file, his fetch asks what hers would have asked, at the cursor of her edit, and notes the proof. That gives nobody more than her own fetch would. A file that only she has offered, and that is stored, is not doubted at all.
+**Fix.** A doubt keeps her claims until she has proved the file. If only doubts keep a colleague from a file, his fetch asks what hers would have asked, at the cursor of her edit, and notes the proof. The claims are those of her last doubted edit, and the cursor is no later than its edit, or an old token could be paired with a time at which she no longer had it. A file that only she has offered, and that is stored, is not doubted at all.
 
 To have the clients offer such files again would not reach the apps of 0.4. To trust an edit that says that it has returned would let a changed app say so.
 
-**Tests.** `TestAReferenceThatAPartHasCopiedStillGivesItsFileAfterARestore` in `internal/ops/backup`, and `TestAFileThatOnlySheHasSentNeedsNoOtherProof` in `client`.
+**Tests.** `TestAReferenceThatAPartHasCopiedStillGivesItsFileAfterARestore` in `internal/ops/backup`, and `TestAFileThatOnlySheHasSentNeedsNoOtherProof` in `client`. `TestADoubtHasNoCursorFromAfterItsToken` is in `internal/shard/scope`.
 
 **Cost.** A row with her claims for each file that she has yet to prove. A fetch that doubts still refuse scans the space once for each of up to 16 doubted edits. Neither was measured.
 

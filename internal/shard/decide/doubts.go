@@ -46,6 +46,9 @@ func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash stri
 	mayBeTyped := step.Op != nil && len(step.Op.Writes) > 0 || strings.Contains(e.body, hash)
 	if (mayBeTyped || len(isDoubted) > 0) && !slices.ContainsFunc(sources, isKnown) {
 		doubt := files.Doubt{Record: step.Key, Subject: w.request.Subject, Seen: w.edit.Ops[0].Seen.Cursor}
+		if doubt.Seen.Epoch == w.tx.Epoch() { // or her claims would count for a time that is yet to come
+			doubt.Seen.Position = min(doubt.Seen.Position, w.stamp.Position-1)
+		}
 		doubt.Put(w.tx, hash, w.request.Claims)
 	}
 }

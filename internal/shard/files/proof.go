@@ -18,7 +18,7 @@ import (
 
 // The rows for that, which go with the file's own.
 const (
-	claimsRow = "2c" // a hash, a subject who has yet to prove it -> the claims of her first doubted edit
+	claimsRow = "2c" // a hash, a subject who has yet to prove it -> the claims of her last doubted edit
 	doubtRow  = "2d" // a hash, a record, a subject -> a cursor
 	proofRow  = "2p" // a hash, a subject -> nothing
 )
@@ -36,7 +36,7 @@ func (d *Doubt) row(hash string) string {
 
 // Put stores the doubt, unless there is one already, whose cursor is the earlier.
 func (d *Doubt) Put(tx *lead.Tx, hash string, claims value.Raw) {
-	if d.Claims(tx.View, hash) == "" {
+	if d.Claims(tx.View, hash) != claims {
 		tx.Put(Rows, claimsRow+hash+d.Subject, string(claims))
 	}
 	if _, isKnown := tx.Get(Rows, d.row(hash)); !isKnown {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -294,5 +295,27 @@ func TestScopesThatFollowTheUpgradeTakeWorkFromAQuietSpace(t *testing.T) {
 		cleo := r.device("cleo", nil)
 		cleo.Cursor = r.head()
 		expect(t, "refused", cleo.isTrespassing(`update jobs j {"notes": "Done"}`), !areScopesLater)
+	}
+}
+
+// A colleague's fetch is answered from the doubt, so that must not pair a token with a time at which she no longer had it.
+func TestADoubtHasNoCursorFromAfterItsToken(t *testing.T) {
+	r, _, _ := twoJobs(t)
+	hash := strings.Repeat("ab", 32)
+	r.Do(depot, func(tx *lead.Tx) { files.Put(tx, files.File{Hash: hash, Generation: 1}) })
+	cleo := r.device("cleo", map[string]any{"crews": []any{"red"}})
+	for i, crew := range []string{"red", "blue"} {
+		cleo.signIn(map[string]any{"crews": []any{crew}})
+		cleo.sync()
+		ops := r.ops(1, r.head()+1000, `create jobs `+crew+` {"assignee": "bo", "notes": "`+hash+`"}`)
+		expect(t, "the verdict", r.send(decide.Caller{Subject: "cleo", Author: cleo.Author, Claims: cleo.claims}, 1, ops)[0].Reason, "")
+		var doubts files.Doubts
+		var claims string
+		r.Do(depot, func(tx *lead.Tx) {
+			doubts, claims = files.ReadDoubts(tx.View, hash), string((&files.Doubt{Subject: "cleo"}).Claims(tx.View, hash))
+		})
+		expect(t, "doubts", len(doubts), i+1)
+		expect(t, "her claims", claims, string(cleo.claims))
+		expect(t, "a cursor from the past", doubts[0].Seen.Position < r.head(), true)
 	}
 }
