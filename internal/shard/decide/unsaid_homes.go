@@ -12,8 +12,9 @@ import (
 // stands for the edit's own space. In a space an id belongs to one record for ever, so the space can say which was meant.
 
 // supplyHomes gives a device's op the homes that its author could not know, and reports whether that changes it.
+// A kept edit has had its turn, and its addresses are relative to the space that keeps it: no home there means that space's own record.
 func (w *work) supplyHomes(op *lens.Op) (isChanged bool) {
-	if len(w.run.Drafts) > 0 || w.request.Visit == nil && w.seats.IsEmpty() {
+	if len(w.run.Drafts) > 0 || w.run.Redo != nil || w.request.Visit == nil && w.seats.IsEmpty() {
 		return false
 	}
 	supply := func(a *lens.Address, needs lens.OpKey) bool {
@@ -28,9 +29,14 @@ func (w *work) supplyHomes(op *lens.Op) (isChanged bool) {
 		a.Home, isChanged = home, true
 		return true
 	}
-	supply(&op.Address, op.Needs)
-	if op.Move != nil {
-		supply(&op.Move.To, op.Move.ToNeeds)
+	// A leader of release 0.4 looks for the verdict on an edit that comes again by the seat that its op spells, and would reject it anew.
+	if w.isGuest() || w.config.MaySupplyHomes == nil || w.config.MaySupplyHomes() {
+		if op.Seen.Cursor.Position == 0 { // or else its author had a copy, with its home
+			supply(&op.Address, op.Needs)
+		}
+		if op.Move != nil {
+			supply(&op.Move.To, op.Move.ToNeeds)
+		}
 	}
 	for i := range op.Parents {
 		supply(&op.Parents[i].Address, op.Parents[i].Needs)
@@ -60,9 +66,23 @@ func (w *work) unsaidHome(op *lens.Op, key lens.Key) string {
 	}
 	owner, _ := w.seats.Read(w.tx.View, key).Owner()
 	since, seen := cmp.Or(owner.Stay, owner.Left), op.Seen.Cursor
+	hadCopy, epoch := seen.Position != 0, w.epochOfMaking(op)
 	if owner.Home == "" || seat.IsConverted(owner.Home) && seen.Position < w.tx.Layout().Converted ||
-		seen.Position < min(since, w.expired()) || w.predatesRestore(op) && w.mayFollowEpoch(since, seen.Epoch) {
+		hadCopy && seen.Position < min(since, w.expired()) || epoch != w.tx.Epoch() && w.mayFollowEpoch(since, epoch) {
 		return ""
 	}
 	return owner.Home
+}
+
+// epochOfMaking returns the earliest epoch that an op tells of. One that comes again and tells of none may be from any.
+func (w *work) epochOfMaking(op *lens.Op) uint64 {
+	switch {
+	case op.Seen.Cursor.Epoch != 0:
+		return op.Seen.Cursor.Epoch
+	case op.Again == nil:
+		return w.tx.Epoch()
+	case len(op.Again.Former) > 0:
+		return op.Again.Former[0].Epoch
+	}
+	return w.tx.Epochs()[0]
 }

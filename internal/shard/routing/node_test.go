@@ -66,7 +66,7 @@ func newNode(t *testing.T, patience time.Duration) *node {
 		must.Get(0, store.Close())
 	})
 	<-n.member.Formed()
-	n.decider = decide.New(decide.Config{Leader: n.leader, Quotas: quota.Default})
+	n.decider = decide.New(decide.Config{Leader: n.leader, Quotas: quota.Default, MaySupplyHomes: func() bool { return !n.isGateShut }})
 	n.Client = routing.New(n.member, must.Get(routing.NewCatalog()), n.leader)
 	n.mover = routing.NewMover(n.Client, n.decider, 0)
 	n.evolve(func(c *schema.Catalog) (schema.Entry, bool, error) {
