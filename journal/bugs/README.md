@@ -1955,3 +1955,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The source deletes a filtered row for a removal that has been undone](source-deletes-a-filtered-row-for-a-removal-that-was-undone.md)
 - [The source deletes a row that the database has taken off its parent](source-deletes-a-row-that-was-taken-off-its-parent.md)
 - [An unchanged upsert overwrites a field that had its default, in a record that no import made](unchanged-upsert-overwrites-a-default-in-somebody-elses-record.md)
+- [A new child was still stranded in any space that was older than the retention](no-home-is-supplied-in-an-old-space.md)
+- [During an upgrade, an applied edit was reported as rejected](node-of-04-rejects-an-edit-that-was-given-a-home.md)
+- [A restored SDK form took a colleague's equal entry for its own copy](restored-sdk-form-takes-a-colleagues-entry-for-its-copy.md)
+- [A held edit was released onto another space's record of the same id](supplied-home-puts-a-held-edit-on-a-namesake.md)

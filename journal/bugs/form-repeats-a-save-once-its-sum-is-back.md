@@ -15,3 +15,5 @@ A related case was seen in Go. A restored copy of a form whose save had brought 
 **Test.** `TestAnIncrementThatBringsASumBackUndoesNoSave` in [resaves_test.go](../../client/resaves_test.go), and "an increment that brings a sum back undoes no save" in [saves-that-did-not-stand.test.js](../../lab/bugs/saves-that-did-not-stand.test.js).
 
 **Cost.** The SDK keeps a short text in memory for each sum that it has incremented.
+
+**Review.** A model saw the SDK's test fail without the fix. The law of saves held for 300 new seeds in each client.

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of the fix to [a child of a job that had moved twice](child-of-a-job-that-moved-twice-is-stranded.md), by a model. Release 0.4 does not have it.
 
-**How it showed.** One of three nodes ran 0.5. Go tablets added to jobs that they lacked, and that had moved twice. The answers were lost and that node stopped. All 6 edits of 18 that had been applied were then rejected as `record_missing`. A retry counted once, but a user who entered her work again would have counted it twice.
+**How it showed.** One of three nodes ran 0.5. Go tablets added to jobs that they lacked, and that had moved twice. The answers were lost and that node stopped. All 5 edits of 18 that had been applied were then rejected as `record_missing`. A retry counted once, but a user who entered her work again would have counted it twice.
 With the three spaces on different shards, 6 of 18 tablets waited, since a node of 0.4 led the job's new space.
 
 **Cause.** The verdict on a late edit is kept on its record's seat. A leader of 0.4 supplies no home, so it looked on another seat, and decided the edit anew.

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster } from "./support/cluster.js";
-import { launch, scratchDir } from "./support/device.js";
+import { launch, scratchDir, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 const FIELDS = "{title: string, steps: {type: list, of: {what: string, result: string}}}";
@@ -34,10 +34,19 @@ async function withCopies(isRestored: boolean) {
     expect(ana.jobs.get("j").steps).toEqual(steps);
     expect([ana.db.rejected, ana.db.conflicts]).toEqual([[], []]);
   };
-  return { ana, saved: structuredClone(saved), copies: ana.jobs.get("j").steps, ends };
+  return { ana, app, saved: structuredClone(saved), copies: ana.jobs.get("j").steps, ends };
 }
 
 const ticked = (step: object) => ({ ...step, result: "fine" });
+const unticked = (step: object) => ({ ...step, result: null });
+
+/** The office gives a step to another job. */
+async function giveTo(url: string, id: string, parent: string) {
+  const ops = [{ op: "update", collection: "jobs.steps", id, parent, set: {} }];
+  const body = JSON.stringify({ version: 1, writer: "office", edits: [{ seq: 1, ops }] });
+  const reply = await fetch(`${url}/v1/spaces/${SPACE}/edits`, { method: "POST", body });
+  expect(await reply.json()).toMatchObject({ verdicts: [{ status: "applied" }] });
+}
 
 test.for([false, true])("its next saves change the copies (restored: %s)", async (isRestored) => {
   const { ana, saved, copies, ends } = await withCopies(isRestored);
@@ -53,6 +62,27 @@ test("once restored, it leaves alone what has since been done to the copies", as
   await ana.jobs.update("j", (job: any) => void job.steps.pop());
   await ana.jobs.update(saved, { ...saved, steps: [ticked(saved.steps[0]), saved.steps[1]] });
   await ends([ticked(copies[0])]);
+});
+
+test("once restored, it takes no colleague's equal entry for a copy of one that has moved", async () => {
+  const { ana, app } = await withCopies(false);
+  const form = structuredClone(ana.jobs.get("j"));
+  await ana.db.close();
+  const bo = await launch(1, { ...app, storage: memory() });
+  await bo.db.synced();
+  const [gas, seal] = bo.jobs.get("j").steps;
+  await bo.jobs.create({ id: "k" });
+  await bo.db.synced();
+  await giveTo(app.url, gas.id, "k");
+  await bo.db.synced();
+  await bo.jobs.update("j", (job: any) => void job.steps.push({ what: "Gas" }));
+  await bo.db.synced();
+  const again = await launch(1, app);
+  await again.db.synced();
+  await again.jobs.update(form, { ...form, steps: [ticked(gas), seal] });
+  await again.db.synced();
+  expect(again.jobs.get("k").steps).toEqual([ticked(gas)]);
+  expect(again.jobs.get("j").steps).toEqual(bo.jobs.get("j").steps.map(unticked));
 });
 
 test("a second copy of one entry does not take the place of the first", async () => {

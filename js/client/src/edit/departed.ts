@@ -21,8 +21,8 @@ export function withDeparted(view: SpaceView, shape: Shape, shown: Plain, save: 
       : undefined;
   const last = isGone && (view.given(shape.name, id)[0] ?? asOpened());
   // One whose create was rejected has not left.
-  const created = last && (last.basis as Basis).create?.layer.key;
-  if (!last || (created && view.rows.get(REJECTED, created))) return save();
+  if (!last || view.rows.get(REJECTED, (last.basis as Basis).create?.layer.key ?? ""))
+    return save();
   const undo: (() => void)[] = [];
   const bringBack = (table: Shape, record: View, links: SlotValue[]) => {
     const stamp = { ...NOBODY, position: last.cursor.position, version: view.lenses.version };

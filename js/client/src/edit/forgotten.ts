@@ -3,7 +3,7 @@
 // have changed it.
 
 import { valueAt, type Plain } from "../base/data.js";
-import { lastCell, type Cell, type Key, type Numbered, type Shape } from "../lens/index.js";
+import { type Cell, type Key, type Numbered, type Shape } from "../lens/index.js";
 import type { NotedEdit } from "../store/history.js";
 import { REJECTED, WRITERS, type OwnOp } from "../store/layout.js";
 import { isOwn, MAX_WRITERS } from "../store/queue.js";
@@ -12,7 +12,8 @@ import { hasPassed } from "../wire/writers.js";
 import { mayBeCopyOf } from "./copies.js";
 import { heldEdits, notedEdits } from "./notes.js";
 import { addedIds } from "./overlap.js";
-import { isAt, isColleagues, lastWrite, listsIn, storedAs } from "./stored-field.js";
+import { isColleagues, linkOf } from "./authors.js";
+import { isAt, lastWrite, listsIn, storedAs } from "./stored-field.js";
 import { descendants } from "./unseen.js";
 
 type Path = readonly string[];
@@ -111,10 +112,7 @@ export function mayBeColleagues(
     );
   const list = stored.lists.find(isAt(keys));
   const added = addedIds(valueAt(shown, keys), valueAt(present, keys)) ?? [];
-  return (
-    !!list &&
-    added.some((id) => isColleagues(view, lastCell(view.record(list.slot, id), list.link!.slot)))
-  );
+  return !!list && added.some((id) => isColleagues(view, linkOf(view, list, id)));
 }
 
 /** Notes are lost oldest first, and each writer's first edit has one. */

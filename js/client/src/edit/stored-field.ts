@@ -2,8 +2,6 @@
 
 import type { Plain } from "../base/data.js";
 import type { Cell, Key, Shape, ShapeField } from "../lens/index.js";
-import { FIRST_PENDING_POSITION } from "../replica/pending.js";
-import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import { descendants } from "./unseen.js";
 
@@ -30,12 +28,6 @@ export function storedField(view: SpaceView, shape: Shape, id: string, path: rea
   const { reader, version } = view.lenses;
   return field && { stored, root, field, rule: reader.rules.of(field.slot, version) };
 }
-
-/** Reports whether another device has written a cell. */
-export const isColleagues = ({ rows }: SpaceView, cell?: Cell): boolean =>
-  !!cell &&
-  cell.stamp.position < FIRST_PENDING_POSITION &&
-  cell.stamp.author !== device(rows).author;
 
 /** Returns a list with those inside it, at any depth. */
 export const listsIn = (list: Shape): Shape[] => [list, ...list.lists.flatMap(listsIn)];
