@@ -7,13 +7,16 @@
 | Kind | Seen | What it is |
 |---|---|---|
 | An op counted, although its device lists its edit as rejected | 3, one on the older code | The judge's, see below |
-| Ops ended on another record with the same id | 2, both on the newer code | See [the known issues](../../docs/known-issues.md), and the page on [a child of a job that moved twice](child-of-a-job-that-moved-twice-is-stranded.md) |
+| Ops ended on another record with the same id | 2, both on the newer code | A regression of [the fix for a child of a job that moved twice](child-of-a-job-that-moved-twice-is-stranded.md), which has been mended |
 | An op was acknowledged twice, and did not count | 1, on the older code | The product's, and not traced |
 
 **The first kind.** An edit of two ops was applied, and its records were moved apart. The recovery kept one op and lost the other. [The lost one is then sent to its record alone](../half-lost-moves.md#half-of-an-edit), where it can be refused, for instance because its id has been taken.
 The device lists the edit, a retry counts the surviving op once, and nothing is lost. But the judge demanded that a rejected edit has no effect. No fix to the product can give that: the surviving op is in the recovered state, and later edits rest on it. We read this from the verdicts, and then made it happen in `TestATornEditWhoseLostHalfIsRefusedIsListedAndCountsOnce`.
 
-The judge now reads the records' histories just after a torn restore. It lets an op of a rejected edit count only if it is there, and its edit had another op. The guide to moves says so too.
+The judge now restores the same shards into another cluster, and reads the records' histories there. It lets an op of a rejected edit count only if it is there, and its edit had another op. The guide to moves says so too.
+Our first version read the game's own cluster just after its restore. That cluster was still mending its moves, so records left under the reader, and it failed 3 of about 25 runs.
+
+One of those runs also ended while an edit was still held for a missing record. The game waited only for edits that a rule held. It now waits until no release is due, before its last syncs.
 
 **The third kind, as far as we got.** The nodes' logs were kept. The device's seventh edit in one space had followed its job to another, and its ninth was decided at home. The recovery kept the ninth and lost the seventh. When that returned, the job's space rejected it, under a rule that had since been published, and kept it. But the device heard `applied`.
 Our guess was that its own space, which had passed that number, answered a repeat from its own receipts. Eight directed stories of that shape, with and without a lost answer and later edits to the same job, all told the device rightly. So that guess is wrong or incomplete. The real run also had an `overtaken` edit just before it.

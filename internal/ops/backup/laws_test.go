@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -71,6 +72,7 @@ type game struct {
 	tablets  []*client.Client
 	ops      map[string]*countedOp // by tag
 	backups  []string              // of the present cluster
+	torn     []string              // the backup of each shard in the torn restore
 	busy     sync.WaitGroup
 	verdicts sync.Map // by tag, for the story of a failure
 	counts   map[string]int
@@ -260,8 +262,8 @@ func (g *game) restore(isTorn bool) {
 	must.Do(g.t, g.cluster.Kill())
 	g.site = start(g.t, local.Config{Nodes: 3, Shards: 4})
 	if isTorn {
-		g.restoreTorn(pick(g, g.backups), pick(g, g.backups), g.backups[0], g.backups[1])
-		g.noteTornOps()
+		g.torn = []string{pick(g, g.backups), pick(g, g.backups), g.backups[0], g.backups[1]}
+		g.restoreTorn(g.torn...)
 	} else {
 		must.Do(g.t, must.Get(backup.Open(pick(g, g.backups))).Restore(g.ctx, g.Client, quiet))
 	}
@@ -274,12 +276,16 @@ func (g *game) restore(isTorn bool) {
 var tags = regexp.MustCompile(`op-\d+`)
 
 // noteTornOps finds the ops that a torn restore has kept. Nothing can take one back if the rest of its edit is rejected when it returns.
+// It restores the same shards into another cluster, since the game's own is in use while it mends its moves.
 func (g *game) noteTornOps() {
+	s := start(g.t, local.Config{Shards: 4})
+	s.restoreTorn(g.torn...)
+	s.write("e:crew", "office", model.Edit{Seq: 1, Ops: []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "x"}}}) // which waits for that
 	for _, name := range lawSpaces {
 		for _, collection := range lawCollections {
-			for _, r := range must.Get(g.AllRecords(g.ctx, name, collection, 1)) {
+			for _, r := range must.Get(s.AllRecords(s.ctx, name, collection, 1)) {
 				path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/history?version=1&limit=1000", name, collection, r["id"])
-				for _, tag := range tags.FindAllString(string(must.Get(admin.Get[json.RawMessage](g.ctx, g.Client, path))), -1) {
+				for _, tag := range tags.FindAllString(string(must.Get(admin.Get[json.RawMessage](s.ctx, s.Client, path))), -1) {
 					g.ops[tag].isTorn = g.ops[tag].hasSibling
 				}
 			}
@@ -305,6 +311,7 @@ func (g *game) settle() {
 			}
 		}
 	}
+	localtest.Quiesce(g.t, g.Client) // an edit may also be held for a record that has only now returned
 	for _, c := range slices.Concat(g.tablets, g.tablets) {
 		g.sync(c)
 	}
@@ -321,9 +328,17 @@ func (g *game) check() {
 		}
 	}
 	totals := g.totals()
+	if g.torn != nil {
+		g.noteTornOps()
+	}
 	for tag, op := range g.ops {
 		if totals[op.address] += 0; strings.Contains(fmt.Sprint(g.verdictsOn(tag)), string(lens.RuleUndecided)) {
 			g.counts["held ops"]++
+		}
+	}
+	for _, op := range g.ops {
+		if op.isTorn {
+			g.counts["ops kept by a torn restore"]++
 		}
 	}
 	for a, total := range totals {
