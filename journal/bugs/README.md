@@ -1959,3 +1959,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [During an upgrade, an applied edit was reported as rejected](node-of-04-rejects-an-edit-that-was-given-a-home.md)
 - [A restored SDK form took a colleague's equal entry for its own copy](restored-sdk-form-takes-a-colleagues-entry-for-its-copy.md)
 - [A held edit was released onto another space's record of the same id](supplied-home-puts-a-held-edit-on-a-namesake.md)
+- [A write after a rejected one had a needless conflict, in a field that others could not see](write-after-a-rejected-one-conflicts-in-a-hidden-field.md)

@@ -68,7 +68,23 @@ func (w *work) mayHaveBeenHidden(op *lens.Op, write *lens.Write) bool {
 		return false
 	}
 	then := w.recordAt(op.Key, op.Seen.Cursor.Position)
-	return w.differsFromBase(write, then) && w.mayBeStandIn(op, write, then)
+	return w.differsFromBase(write, then) && w.mayBeStandIn(op, write, then) && w.differsFromBase(w.firstTry(op, write), then)
+}
+
+// firstTry returns the earliest of the rejected writes on which a write was made, each on the last, or else the write itself.
+func (w *work) firstTry(op *lens.Op, write *lens.Write) *lens.Write {
+	if op.Seen.Cursor.Position >= w.standing.rejected {
+		return write
+	}
+	for edit := range w.rejections(op) {
+		for _, tried := range slices.Backward(edit.Ops) {
+			before := tried.Find(write.Slot)
+			if tried.Key == op.Key && before != nil && !before.Increment && before.Base != "" && before.Value == write.Base.Apply(write.Value) {
+				write = before
+			}
+		}
+	}
+	return write
 }
 
 // mayBeStandIn is false if a write merges, and its base cannot be what was shown in place of a hidden value. A base also differs from

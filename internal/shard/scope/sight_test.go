@@ -340,3 +340,24 @@ func TestToHideATextEndsNoConflictOfASecondOfflineSave(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteOverARejectedOneHasSeenWhatThatHad(t *testing.T) {
+	for shown, want := range map[value.Raw][]string{value.Null: {"dispatcher"}, encoded(917): nil} {
+		r := newRig(t, machine.Config{})
+		r.dispatch(`create jobs j {"assignee": "ana", "price": 917}`)
+		read := r.head()
+		price := func(base value.Raw, more ...string) []lens.Op {
+			ops := r.ops(1, read, more...)
+			ops[0].Writes[0].Base = value.MakeDiff(base, ops[0].Writes[0].Value)
+			return ops
+		}
+		const missing = `update jobs none {"title": "Pump"}`
+		verdicts := r.send(decide.Caller{Subject: "sue", Author: "tablet"}, 1, price(shown, `update jobs j {"price": 5}`, missing),
+			price(encoded(5), `update jobs j {"price": 6}`, missing), price(encoded(6), `update jobs j {"price": 7}`))
+		expect(t, "the first verdict", verdicts[0].Code, lens.RecordMissing)
+		expect(t, "the last verdict", verdicts[len(verdicts)-1].Code, "")
+		if got := r.losers("jobs", "j"); !slices.Equal(got, want) {
+			t.Errorf("with %v on show, the losers are %v", shown.Decode(), got)
+		}
+	}
+}
