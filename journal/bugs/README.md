@@ -1960,3 +1960,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restored SDK form took a colleague's equal entry for its own copy](restored-sdk-form-takes-a-colleagues-entry-for-its-copy.md)
 - [A held edit was released onto another space's record of the same id](supplied-home-puts-a-held-edit-on-a-namesake.md)
 - [A write after a rejected one had a needless conflict, in a field that others could not see](write-after-a-rejected-one-conflicts-in-a-hidden-field.md)
+- [The source refuses a child's row for a deleted record in another space](source-refuses-a-child-for-a-deleted-namesake-elsewhere.md)

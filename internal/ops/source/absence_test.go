@@ -227,3 +227,19 @@ func TestARemovalThatHasBeenUndoneRemovesNoRowPastAFilter(t *testing.T) {
 	w.selects("v1 deleted; v2 deleted", problems)
 	w.selects("v1; v2", "SELECT id FROM visit ORDER BY id")
 }
+
+func TestARowIsSentToItsParentsSpaceWhereverADeletedNamesakeWasNoted(t *testing.T) {
+	w := newWorld(t)
+	w.sql("UPDATE wo SET crew = 'b' WHERE id = 'j3'; INSERT INTO part VALUES ('p2', 'j2', 'nut', 1)")
+	stop := w.start()
+	w.sql("DELETE FROM part")
+	w.settles()
+	stop()
+	w.startsAsNew()
+	w.sql("UPDATE wo SET crew = 'c' WHERE id = 'j2'")
+	w.settles()
+	w.sql("INSERT INTO part VALUES ('p1', 'j3', 'nut', 5), ('p2', 'j2', 'nut', 6)")
+	w.settles()
+	w.selects("p1 j3 5; p2 j2 6", "SELECT id, wo_id, qty FROM part ORDER BY id")
+	w.selects("", problems)
+}

@@ -334,6 +334,9 @@ func (p *planning) stepFor(row *touch) (_ *step, err error) {
 		newRoot, newSpace := p.locate(t.parentIn(after))
 		if newSpace == "" {
 			return nil, fmt.Errorf("its parent %.80q is not in the cluster", t.parentKeyIn(after).id)
+		} else if before[lifeOf] == gone && before[parentOf] == nil {
+			// A deleted record that never had a row may have moved with its parent, or be another. If it is not here, [correctLife] has it made.
+			before[spaceOf], s.space, space, root = newSpace, newSpace, newSpace, newRoot
 		} else if before[lifeOf] != nil && newSpace != space {
 			return nil, fmt.Errorf("its new parent is in %s, and a child cannot leave %s without its parent. Give the row a new key", newSpace, space)
 		}
