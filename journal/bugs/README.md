@@ -1961,3 +1961,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A held edit was released onto another space's record of the same id](supplied-home-puts-a-held-edit-on-a-namesake.md)
 - [A write after a rejected one had a needless conflict, in a field that others could not see](write-after-a-rejected-one-conflicts-in-a-hidden-field.md)
 - [The source refuses a child's row for a deleted record in another space](source-refuses-a-child-for-a-deleted-namesake-elsewhere.md)
+- [The test of timer slack asked whichever thread it ran on](test-of-timer-slack-asks-one-thread.md)

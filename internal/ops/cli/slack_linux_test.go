@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,11 +18,21 @@ import (
 
 func TestAnIdleCoreDoesNotOversleepBeforeItTakesWorkFromABusyOne(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	if hasServed(t) {
+	if !hasServed(t) {
+		return
+	}
+	// A thread that was started later, or was in a system call, keeps its slack for a while. So any one thread may have it.
+	var prompt, late atomic.Int32
+	onIdleThreads(func() {
 		// A binary with cgo, as for the race detector, cannot set it and has the kernel's own.
-		if slack := time.Duration(must.Get(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0))); slack > 50*time.Microsecond {
-			t.Errorf("the kernel may wake it %v late", slack)
+		if time.Duration(must.Get(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0))) > 50*time.Microsecond {
+			late.Add(1)
+		} else {
+			prompt.Add(1)
 		}
+	})
+	if int(prompt.Load()) < runtime.GOMAXPROCS(0) {
+		t.Errorf("the kernel may wake %d threads late, and only %d promptly", late.Load(), prompt.Load())
 	}
 }
 
