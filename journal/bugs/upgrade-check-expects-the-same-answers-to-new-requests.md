@@ -20,3 +20,6 @@ Any other pair of verdicts is compared as before. Every run now also sends such 
 Of 45 further seeds, one failed the check that a refused move has a held edit. That was made after all the repeats, of which a later one can delete or erase the record; the seed's requests were not kept, so that cause is inferred. The check is now made at the refusal.
 
 **What failed.** The first mend allowed only a listing that release 0.1 lacked. It would have failed again, the other way round.
+
+**Review.** A second reading, by a model, found the judge looser than that of release 0.4 in three ways. It no longer checked that a held edit outlasts the repeats. That check is back, for each record that no repeated request deletes or erases.
+It does not compare the listing of a child that never existed, and it accepts a late edit that release 0.1 rejected and today's applies. Those two are the differences between the releases that made it fail, and they stay.

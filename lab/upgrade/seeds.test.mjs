@@ -491,6 +491,15 @@ for (let seed = FIRST; seed <= LAST; seed++)
         narrow,
       ),
     );
+    const kept = await snapshot(w);
+    const mayHaveGone = (id) =>
+      unanswered.some(
+        ({ ids, route, body }) =>
+          ids.includes(id) &&
+          /erase|delete/.test(route + JSON.stringify(body.edits)),
+      );
+    for (const id of held)
+      assert.ok(isHeld(kept, id) || mayHaveGone(id), `${id} is no longer held`);
 
     await start(NEW, "stopped");
     agree("stopped", await settle(w, expected));
