@@ -63,6 +63,14 @@ func (d *decision) keepEntitiesDeleted() {
 	}
 }
 
+// repeatDelete gives a deleted entity a cell at the step's position. It claims nothing, since the delete is still its author's,
+// and an undelete that had seen it must not lose to its repeat.
+func (s *step) repeatDelete() {
+	if s.logged == nil {
+		s.addCell(deletedField, nil, &lens.Cell{Set: deletion[0]})
+	}
+}
+
 // isImplied reports whether a live record has come to refer to a deleted entity at a later position than the delete.
 func (d *decision) isImplied(entity lens.Key) bool {
 	deleted := d.Record(entity.Table, entity.ID).Last(lens.DeletedSlot).Position

@@ -337,13 +337,16 @@ func (r *Record) Applied(subject string, key lens.OpKey, isProgram bool) lens.Cu
 }
 
 // wasCreatedBy reports whether the record has had a create with this key, whoever's subject that had.
-func (r *Record) wasCreatedBy(key lens.OpKey) bool {
+func (r *Record) wasCreatedBy(key lens.OpKey) bool { return r.hasOp(key) || r.hadBeforeUpgrade(key) }
+
+// hasOp reports whether the record's history has an op with this key, whoever's subject that had.
+func (r *Record) hasOp(key lens.OpKey) bool {
 	for _, raw := range r.entries(0) {
 		if e, _ := raw.head(); e.stamp.Op == key {
 			return true
 		}
 	}
-	return r.hadBeforeUpgrade(key)
+	return false
 }
 
 // Sets ranges over the values that the record's ledger holds and its cells may not, such as files that a replay could need.

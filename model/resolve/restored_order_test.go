@@ -165,18 +165,54 @@ func TestAJobThatWasKeptAndThenWorkedOnIsKeptAgain(t *testing.T) {
 func TestAReferenceThatReturnsAfterItsEntitysDeleteDoesNotBringThatBack(t *testing.T) {
 	for _, onDelete := range []string{"", ", {alter: jobs.customer_id, on_delete: cascade}"} {
 		for _, order := range ordersOfReturn {
-			h := newHistoryOf(values{"customer": "Acme"}, `{create: jobs, fields: {customer: string}}`,
-				`{extract: jobs, key: customer, into: customers, reference: customer_id}`+onDelete)
-			must.Get(h.bo.Edit(1, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "k", Set: values{"customer": "Acme"}}}, false))
-			h.bo.Sync()
-			h.ana.Sync()
-			must.Get(h.ana.Edit(2, []lens.NamedOp{{Op: "delete", Collection: "customers", ID: "Acme"}}, false))
-			h.ana.Sync()
+			h := newDeletedCustomer(onDelete)
 			jobs := h.inEveryVersion()
 			h.restore(order)
 			if customers := h.server.Public.List(2, "customers"); len(customers) > 0 || h.inEveryVersion() != jobs || len(h.conflicts()) > 0 {
 				t.Errorf("%s%s: the customers are %v, the jobs %s, and the conflicts %q", order, onDelete, customers, h.inEveryVersion(), h.conflicts())
 			}
+		}
+	}
+}
+
+func TestAnEntityThatWasRestoredStaysSoIfAnEarlierReferenceReturnsAfterItsDelete(t *testing.T) {
+	for _, onDelete := range []string{"", ", {alter: jobs.customer_id, on_delete: cascade}"} {
+		for _, order := range []string{"abc", "acb", "bac"} {
+			h := newDeletedCustomer(onDelete)
+			h.cy.Sync()
+			must.Get(h.cy.Edit(2, []lens.NamedOp{{Op: "restore", Collection: "customers", ID: "Acme"}}, false))
+			h.cy.Sync()
+			jobs := h.inEveryVersion()
+			h.restore(order)
+			if customers := h.server.Public.List(2, "customers"); len(customers) != 1 || h.inEveryVersion() != jobs || len(h.conflicts()) > 0 {
+				t.Errorf("%s%s: the customers are %v, the jobs %s, and the conflicts %q", order, onDelete, customers, h.inEveryVersion(), h.conflicts())
+			}
+		}
+	}
+}
+
+// newDeletedCustomer returns a history in which Bo has raised a job for a customer, and Ana has then deleted that.
+func newDeletedCustomer(moreSteps string) *lostHistory {
+	h := newHistoryOf(values{"customer": "Acme"}, `{create: jobs, fields: {customer: string}}`,
+		`{extract: jobs, key: customer, into: customers, reference: customer_id}`+moreSteps)
+	must.Get(h.bo.Edit(1, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "k", Set: values{"customer": "Acme"}}}, false))
+	h.bo.Sync()
+	h.ana.Sync()
+	must.Get(h.ana.Edit(2, []lens.NamedOp{{Op: "delete", Collection: "customers", ID: "Acme"}}, false))
+	h.ana.Sync()
+	return h
+}
+
+func TestAJobThatWasKeptAndThenWorkedOnByAColleagueIsKeptAgain(t *testing.T) {
+	for _, order := range []string{"abc", "acb", "cab"} { // in the others the keep must be held, which only a node does
+		h := newLostHistory()
+		saveJob(h.bo, 1, "delete", nil)
+		saveJob(h.ana, 1, "update", values{"status": "leaks"})
+		keepLostSides(h.bo)
+		saveKnowingly(h.cy, "j", values{"status": "mended"})
+		job := h.job()
+		if h.restore(order); h.job() != job || len(h.conflicts()) > 0 {
+			t.Errorf("%s: the job is %s, and the conflicts are %q", order, h.job(), h.conflicts())
 		}
 	}
 }

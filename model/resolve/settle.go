@@ -50,7 +50,8 @@ func (d *decision) settle(s *step) *lens.Error {
 
 // standIn returns the open conflict that a returning keep of hidden work means, if its own has not arisen again. A delete that returns
 // after a writer's ops meets only the last that wrote each field. To keep any of that work undeletes the record, and ends all such conflicts.
-// The writer's op from after the keep stands in too, if she had seen that, since it was made on the record that the keep had brought back.
+// Anybody's op that had seen the keep stands in too, since it was made on the record that the keep had brought back. The kept op must be
+// back by then, or it would count as applied when it comes.
 // The one that stands in stays open if the keep gives way.
 func (s *step) standIn() *lens.Conflict {
 	kept := s.op.Settle.Conflict
@@ -60,11 +61,11 @@ func (s *step) standIn() *lens.Conflict {
 	for i := range s.record.Conflicts {
 		c := &s.record.Conflicts[i]
 		isLaterWork := c.Lost.Op.Writer == kept.Lost.Writer && c.Lost.Op.Seq > kept.Lost.Seq
-		if !isLaterWork || c.Kind != lens.Hidden || c.Item != "" || c.Unapplied || c.Won.Op != kept.Won {
+		if c.Kind != lens.Hidden || c.Item != "" || c.Unapplied || c.Won.Op != kept.Won || !isLaterWork && !s.record.hasOp(kept.Lost) {
 			continue
 		}
 		work := s.loggedActor(&c.Lost.Stamp)
-		if view := work.View(s.lineage, aboutSlot(0)); c.Lost.Author == s.by.Author && work.First.Before(s.by.Kept) || view.Saw(s.by) {
+		if view := work.View(s.lineage, aboutSlot(0)); isLaterWork && c.Lost.Author == s.by.Author && work.First.Before(s.by.Kept) || view.Saw(s.by) {
 			return c
 		}
 	}

@@ -133,6 +133,8 @@ func (g *Guard) trespasses(step *lens.Step) bool {
 	switch op := step.Op; {
 	case op == nil && len(g.cells) == 0: // it only opens or closes conflicts
 		return false
+	case op == nil && len(g.cells) == 1 && (&lens.Record{Cells: g.cells}).Deleted() && g.Record(step.Key).Deleted(): // an entity stays deleted
+		return false
 	case op != nil && op.Settle != nil && !g.settlesForOthers(op): // her work may be below a record of another's
 		return false
 	case !g.mayChange(step.Key):

@@ -29,7 +29,9 @@ func (p *Planner) existenceOf(r *record) *existence {
 		if step.HasReturned() { // it has no cell if a later one came back first
 			cells = slices.Concat(step.Written(), cells)
 		}
-		if c := (&lens.Record{Cells: cells}).Last(lens.DeletedSlot); c != nil {
+		c := (&lens.Record{Cells: cells}).Last(lens.DeletedSlot)
+		isRepeat := c != nil && c.Value == lens.True && step.Op == nil && p.isEntity(r.Table) // logged again for a reference that returned after it
+		if c != nil && !isRepeat {
 			stamps, deletes = append(stamps, &step.Stamp), append(deletes, c.Value == lens.True)
 		}
 	}
