@@ -21,3 +21,5 @@ If the replay cannot be whole and sure, the write stands as it arrived, so the n
 ## Why the law missed these
 
 The law that a lost history returns as it was played one version, kept the catalog across the restore, only added to its sum, and never cleared a field. It also allowed a conflict to vanish. The new tests in `model/resolve/restored_order_test.go` play their histories in every order, and compare every version.
+
+**Review.** Another model played the twin stories, and 548 stories of sums, texts from formulas and wrapped fields on three nodes that changed between releases 0.4 and 0.5 while the devices returned. No node failed, and no more stories differed than on release 0.4 alone. One story of a wrapped field ended with null for an empty array, which was not traced.

@@ -11,3 +11,5 @@
 **Test.** `TestAReferenceThatReturnsAfterItsEntitysDeleteDoesNotBringThatBack` in `model/resolve`.
 
 **Cost.** The entity's last cell then has the stamp of the returning edit. Its claim is still the deleter's.
+
+**Review.** Another model played this on real nodes with undeletes, later references, races, cascades, rules, scopes, reverts and the feed of changes. The feed shows no second delete, no `allow` rule is asked, and a later reference still brings the entity back. The repeat [beat an undelete](repeated-delete-of-an-entity-beats-its-undelete.md), [stopped a revert](repeated-delete-of-an-entity-stops-a-revert.md) and [was refused under scopes](repeated-delete-of-an-entity-holds-a-scoped-users-work.md), which are all mended. The entity's history still lists the returning op as having overwritten the delete.

@@ -13,3 +13,5 @@
 **Test.** `TestAJobThatWasKeptAndThenWorkedOnIsKeptAgain` in `model/resolve`.
 
 **Cost.** None.
+
+**Review.** Another model played 3,600 random stories of deletes, keeps and later work, and mended [the case of a colleague's work](restore-deletes-a-kept-job-on-which-a-colleague-has-worked.md).

@@ -15,3 +15,5 @@
 **Test.** "a text keeps its start if an earlier change to its formula's input returns last" in `lab/bugs/order-of-return.test.js`.
 
 **Cost.** If the edit that gave the formula its value never returns, as one over HTTP does not, the write stays held until it is retried or applied. Its user is told.
+
+**Review.** Another model played 32 stories on this code and on release 0.4, with and without a restore, and with retries and an admin's applying. Nothing was held without a restore. The hold never ended for [an array of objects](array-of-objects-from-a-formula-is-held-for-good.md) or [merged changes to the input](start-is-never-found-if-its-inputs-changes-have-merged.md), and [a retry stored stale words](retry-after-a-restore-merges-a-text-into-stale-words.md). Those are mended. It still never ends if the formula had read a child that has left its parent. To end that, the resolver would have to know where each epoch ended, and hold only a write whose author had read beyond.

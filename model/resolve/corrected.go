@@ -346,6 +346,10 @@ func (s *step) reportUnplaced(f *compiledField, w *lens.Write, before []lens.Cel
 	}
 	own := f.index(w.Slot)
 	base, now, next := w.Base.Apply(w.Value).Decode(), f.fold(before)[own].Value, f.fold(s.claims.cells)[own].Value
+	if len(starts) > 0 && s.waivesStart(f, w) && !s.isSameBare(w.Slot, now, base) && !s.isSameBare(w.Slot, next, w.Value.Decode()) {
+		s.doubt(w.Slot, w.Value, encode(next))
+		return
+	}
 	offered, absent := w.Value, f.piecesOf(own, base).Without(f.piecesOf(own, now))
 	missing := f.affected(own, base, w.Value.Decode()).Among(absent)
 	if encode(next) == w.Value {
