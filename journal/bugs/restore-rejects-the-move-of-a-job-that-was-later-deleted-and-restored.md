@@ -11,3 +11,5 @@
 **Test.** "a move is made again if a later delete, which was undone, returns first" in `lab/bugs/order-of-return.test.js`.
 
 **Cost.** If the record is never restored, the move is listed as held, and not as rejected.
+
+**Review.** Another model played this with a third device that restored the job and changed it, and the job ended in its new space. If the delete was never undone, the move stays listed as held, as the manual says. A new undelete over HTTP does not release it, so the job then shows in its old space.
