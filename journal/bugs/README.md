@@ -1962,3 +1962,10 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A write after a rejected one had a needless conflict, in a field that others could not see](write-after-a-rejected-one-conflicts-in-a-hidden-field.md)
 - [The source refuses a child's row for a deleted record in another space](source-refuses-a-child-for-a-deleted-namesake-elsewhere.md)
 - [The test of timer slack asked whichever thread it ran on](test-of-timer-slack-asks-one-thread.md)
+- [A change to an array of objects from a formula is held for good](array-of-objects-from-a-formula-is-held-for-good.md)
+- [The repeat of an entity's delete beats its undelete](repeated-delete-of-an-entity-beats-its-undelete.md)
+- [The repeat of an entity's delete holds a scoped user's work](repeated-delete-of-an-entity-holds-a-scoped-users-work.md)
+- [The repeat of an entity's delete stops a revert](repeated-delete-of-an-entity-stops-a-revert.md)
+- [A restore deletes a kept job on which a colleague has worked](restore-deletes-a-kept-job-on-which-a-colleague-has-worked.md)
+- [A retry after a restore merges a text into stale words](retry-after-a-restore-merges-a-text-into-stale-words.md)
+- [A formula's start is never found if the changes to its input have merged](start-is-never-found-if-its-inputs-changes-have-merged.md)
