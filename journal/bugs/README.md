@@ -1969,3 +1969,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore deletes a kept job on which a colleague has worked](restore-deletes-a-kept-job-on-which-a-colleague-has-worked.md)
 - [A retry after a restore merges a text into stale words](retry-after-a-restore-merges-a-text-into-stale-words.md)
 - [A formula's start is never found if the changes to its input have merged](start-is-never-found-if-its-inputs-changes-have-merged.md)
+- [A late release of an empty space ended a later quarantine](a-late-release-of-an-empty-space-ends-a-quarantine.md)
+- [A release that had a quarantine's key was confirmed and dropped](a-release-with-a-quarantines-key-is-dropped.md)

@@ -14,3 +14,5 @@ Ana adds a word while the text still merges. Bo sees that and adds another, afte
 **Tests.** Those in `internal/shard/decide/merge_settings_test.go`. The random one passed 400 seeds. The stories on real nodes then ended alike.
 
 **Cost.** A contested write to a field that once merged is decided on its head, as it was while it merged. That was not timed. Conflicts that were missed stay missed.
+
+**Review.** A second model played that story with the TypeScript SDK on a real node, and both Ana and Bo had a conflict. It ran the two random tests from 400 new seeds, and read where the marks take a write to be the only one. It found no fault, and did not time the cost either.

@@ -17,3 +17,6 @@ A worse case followed from the same cause. If Ana had also added 1, and Bo's cre
 
 **The tests** are the last group of `spec/vectors/lenses/sums.yaml`. A vector in `doubts.yaml` had demanded that the correction of a second create leave the conflict over its first figure. It now demands that the one open conflict offers the correction.
 Seeds 9700000 to 9701199 of the law of a record's life break the same laws before and after.
+
+**Review.** A second model played the first story with the TypeScript SDK on a real node. The one conflict over the sum offered 310, and another over the title stayed open. It also tried eight stories on the resolver, among them a third creator, two sums, an increment, and a history that had expired. It saw no wrong total, and no race without a conflict.
+The conflict over a first figure stays beside the new one if it offers a second sum too, or if a colleague's figure came between, as the specification says. The replaced vector is as strict as the old one, since it fixes both sides and the number of open conflicts.

@@ -11,3 +11,5 @@
 **Test.** `TestARefusedRecordHoldsUpNoneThatADeferredTriggerTakesTogether`.
 
 **Cost.** What a deferred trigger refuses takes one more search. That search can still part such rows, and the sink then reports them. It used to stop.
+
+**Review.** A second model read the change, and ran the tests of triggers against PostgreSQL. It wrote no new story. The second search starts from the lines as they came, since no step writes to their slices, and it forgets what the first had noted of them. Rows with erased values are replaced only after a commit. It found no fault.

@@ -816,7 +816,7 @@ paths:
         - $ref: "#/components/parameters/space"
         - name: Shapeshift-Command
           in: header
-          description: A random key that is the same in each try of one command. A try with one of the space's last 16 keys changes nothing.
+          description: A random key that is the same in each try of one command. A try with the key and the body of one of the space's last 16 commands changes nothing.
           schema: { type: string }
       requestBody:
         content: &quarantine

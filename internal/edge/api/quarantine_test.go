@@ -45,6 +45,20 @@ func TestANodeThatWakesDoesNotUndoALaterQuarantineOrRelease(t *testing.T) {
 	}
 }
 
+func TestALateReleaseOfAnEmptySpaceDoesNotEndALaterQuarantine(t *testing.T) {
+	t.Parallel()
+	s, space := startSiteOf(t, 1), crews(t)[0]
+	paused, operator := new(pausedNode), s.client()
+	operator.HTTP, operator.Patience = &http.Client{Transport: paused}, time.Minute
+	must.Get(operator.Quarantine(t.Context(), space, false))
+	s.desk("ana", space).send(1, create("x", `{"title": "Valve"}`))
+	must.Get(operator.Quarantine(t.Context(), space, true))
+	paused.wake(t)
+	if !quarantines(t, s.client())[space] {
+		t.Error("the late try has released the space")
+	}
+}
+
 func TestToReleaseAMisspeltSpaceDoesNotCreateIt(t *testing.T) {
 	t.Parallel()
 	operator := startSiteOf(t, 1).client()
@@ -61,4 +75,28 @@ func quarantines(t *testing.T, operator *admin.Client) map[string]bool {
 		all[space.Name] = space.Quarantined
 	}
 	return all
+}
+
+// A program might give one key to a whole job, which quarantines a space and later releases it.
+func TestAReleaseIsNotTakenForAQuarantineWithItsKey(t *testing.T) {
+	t.Parallel()
+	s, space := startSiteOf(t, 1), crews(t)[0]
+	s.desk("ana", space).send(1, create("x", `{"title": "Valve"}`))
+	operator := s.client()
+	operator.HTTP = &http.Client{Transport: oneKey{}}
+	for _, want := range []bool{true, false} {
+		must.Get(operator.Quarantine(t.Context(), space, want))
+		if got := quarantines(t, operator); got[space] != want {
+			t.Errorf("a command with %v has left %v", want, got)
+		}
+	}
+}
+
+// oneKey gives every request the same key.
+type oneKey struct{}
+
+func (oneKey) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Shapeshift-Command", "maintenance")
+	return http.DefaultTransport.RoundTrip(r)
 }

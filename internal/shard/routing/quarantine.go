@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 )
@@ -28,9 +29,7 @@ func (c *Client) QuarantineOnce(ctx context.Context, name string, quarantined bo
 
 func (c *Client) setQuarantined(ctx context.Context, shard uint32, q quarantineRequest) (struct{}, error) {
 	return struct{}{}, c.leader.DoRegardless(ctx, shard, q.Space, func(tx *lead.Tx) error {
-		if tx.Head() == 0 && !tx.Quarantined() && !q.Quarantined { // to note the key would bring a misspelt space into being
-			return nil
-		} else if q.Key == "" || tx.TakeCommand(q.Key) {
+		if q.Key == "" || tx.TakeCommand(strconv.FormatBool(q.Quarantined)+q.Key) { // a release is no try of a quarantine, whatever its key
 			tx.SetQuarantined(q.Quarantined)
 		}
 		return nil
