@@ -12,3 +12,5 @@ We first had the gateway wake its devices at the first news under a new catalog.
 **The test** is `TestTheFirstEntryAfterAnAmendmentIsNewsForEveryPart` in `internal/edge/gateway`. The story was also played on a real node, with the SDKs of 0.4 and 0.5.
 
 **The cost.** Once a cluster has had an amendment, each question about news reads one more entry of the log. That was not timed.
+
+**Review.** A model read the fix and saw no leak in it: the news names no record. It did not play it on a real node. The change to the promise check only tightens it.

@@ -9,3 +9,5 @@
 **The fix.** A write to a record above it that made the same move shows as much.
 
 **The test** is `TestADeleteHasSeenTheRecordsThatCameWithOneBelowIt`.
+
+**Review.** A model read the fix and replayed two of its stories, which gave no conflict. It tried nothing new.

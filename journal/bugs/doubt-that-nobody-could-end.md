@@ -15,3 +15,5 @@ To have the clients offer such files again would not reach the apps of 0.4. To t
 **Cost.** A row with her claims for each file that she has yet to prove. A fetch that doubts still refuse scans the space once for each of up to 16 doubted edits. Neither was measured.
 
 **What is left.** Her bytes are the only proof of a duplicate that no record of hers had named. If she sent none under release 0.4 and her edit is held across the upgrade, or a restore loses the proof and her device has dropped the bytes, the reference stays doubted until she attaches the file again. This was reasoned, and not played.
+
+**Review.** A model tested this for a few minutes, on single nodes. Colleagues got a copied drawing after a restore, also in an item or once its first job had left her, and a photo that was held across the upgrade. A kept reference gave no file of a stranger's job, with or without a restore. Nor did a changed app pass for the only sender of a file of release 0.1, by offering its hash with other bytes, whether an admin or a user had uploaded it. Not played: a row of 0.1 whose uploaders an erasure has removed, and a doubt with a made-up epoch, which is not bounded and so shares [the open hole](../kept-references.md) after a restore.

@@ -13,3 +13,5 @@
 **What is left.** A merged field whose default was amended while it was hidden is judged by its cursor, as in release 0.4.
 
 **The test** is `TestToHideATextEndsNoConflictOfASecondOfflineSave`.
+
+**Review.** A model had a user save twice over stand-ins in eight kinds of field, with the first save refused by a rule or not, and be promoted before she synced. No hidden value was lost without a conflict. In a text that had followed a formula, both sides' words stayed, with no conflict where 0.4 lists one.

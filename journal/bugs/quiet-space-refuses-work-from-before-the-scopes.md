@@ -13,3 +13,5 @@ To give her the benefit of the doubt was the other option. But a new depot is us
 **Test.** `TestScopesThatFollowTheUpgradeTakeWorkFromAQuietSpace` in `internal/shard/scope`.
 
 **What is left.** If the scopes were published under release 0.4 too, nothing says which came first. Her edit is refused and kept: see [the script](../../lab/open/scopes/work-on-a-whole-copy-is-refused-if-04-adopted-scopes-in-a-quiet-space.mjs).
+
+**Review.** A model read `endOfNoLeases` and its readers, and saw no way for it to admit a user whom the space first met after the upgrade. Scopes that were adopted or changed after the upgrade let her work through on a real node. A restore around the upgrade was not played.

@@ -9,3 +9,5 @@
 **The fix.** It counts what `items.Hides` does, as for a version, and takes only those slots as unseen. The same stories now have the same losers either way.
 
 **The test** is `TestTheRemovalOfAnEntryHasSeenAllButTheHiddenValuesThatItsCopyWouldLack`.
+
+**Review.** A model read the fix and saw no fault. It did not play it.

@@ -11,3 +11,5 @@
 **Test.** `TestAPartsOfflineWorkIsAppliedOnceAProgramRepeatsItsAssignment` in `internal/ops/backup`.
 
 **Cost.** The guard is asked before the rules. So an edit that both would have refused can pass, if new work satisfies the rule before the job is hers again.
+
+**Review.** A model read the fix, and played pending work on a child, and on a job that had other new work before a create repeated its assignment. Both were applied. By the code, such an edit is also applied if its job is assigned to her much later for another reason. That was not played.

@@ -11,3 +11,5 @@
 **Test.** `TestAProgramThatSavesBackADoubtedReferenceDoesNotVouchForIt` in `client`.
 
 **Cost.** An office that means to vouch for such a reference must clear the field first.
+
+**Review.** A model read the fix and replayed its story, with and without a restore. The doubt stood. It tried nothing new.

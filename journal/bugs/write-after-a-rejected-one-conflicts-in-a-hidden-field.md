@@ -11,3 +11,5 @@
 **The option that lost** was to trust every cursor after a rejection. If the price had been hidden from her, her second write would have replaced it untold.
 
 **The test** is `TestAWriteOverARejectedOneHasSeenWhatThatHad`.
+
+**Review.** A model played a write after a refused one. A user who saw the number had no conflict, and one from whom it was hidden had a conflict that kept the hidden value, which 0.4 loses. In a merged list, the user who saw it still had a needless conflict, which 0.4 does not give. It also comes with no hiding, so it has another cause, which was not traced.
