@@ -18,3 +18,5 @@ We played the sweep of overload once at each of two loads, with three nodes on o
 |---|---|---|
 | 32,000 | 11,006; 0 | 11,360; 0 |
 | 64,000, with a kill | 7,811; 0 | 13,648; **5,** all late in the drain and to nodes with room |
+
+**Review.** A model that had not written this read it, and its package's tests pass. The new index is in range for any number of nodes, and the change decides only when shards are handed over. It was not played under load.

@@ -11,3 +11,5 @@
 **Test.** "a scoped user's job returns after the delete of its customer" in `lab/bugs/order-of-return.test.js`.
 
 **Cost.** None.
+
+**Review.** A model that had not written this only read it, with the changes to the repeat's claim, to reverts and to returning keeps, and found nothing wrong. The exemption needs a step with no op whose one cell deletes a record that is deleted already.

@@ -9,3 +9,5 @@
 **The fix** is in `takeOrdinarySnapshot`. The source commits an empty message after the snapshot, which flushes all that precedes it. It costs one commit for each comparison.
 
 **The test** is `TestARewriteAfterAnOrdinarySnapshotDeletesNothing`. It asserts that commit, and no speed.
+
+**Review.** A model that had not written this only read it, and found nothing wrong. Its test gained an assertion and lost none.

@@ -11,3 +11,5 @@
 **The test** is `TestADeleteChangesNoRowThatIsCommittedWhileItWaits`.
 
 **The cost.** It needs no further query. The role must be able to update some column of the table, as write-back needs anyway.
+
+**Review.** A model that had not written this read the lock, and played the finder's story again on real processes. The line stayed, and the delete was listed. It tried no other story. By reading, the lock needs a grant of `UPDATE` on some column of the table.

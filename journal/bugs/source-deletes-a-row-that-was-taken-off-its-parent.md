@@ -9,3 +9,5 @@
 **The fix** is in `internal/ops/source/absence.go`. A hidden child loses its row only along with the row of the parent that it names. Otherwise it is listed as `deleted`.
 
 **The test** is `TestARowThatHasBeenTakenOffItsParentDoesNotGoWithThat`. The fix costs nothing.
+
+**Review.** A model that had not written this read the change, and played the finder's story again on real processes. The row stayed, and was listed. It tried no other story.

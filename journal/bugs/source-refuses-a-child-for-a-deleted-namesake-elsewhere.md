@@ -9,3 +9,5 @@
 **The fix** is in `stepFor`, in `internal/ops/source/plan.go`. Such a row is sent to its parent's space, as a restore. If that has no such record, the rejection corrects the shadow, and the row is created. To create it at once would leave it deleted, unseen, if the record had moved there with its parent.
 
 **The test** is `TestARowIsSentToItsParentsSpaceWhereverADeletedNamesakeWasNoted`. The fix costs one rejected edit for such a row.
+
+**Review.** A model that had not written this played seven such rows on real processes, with parents that were new, had moved, or moved in the same transaction. Six became records with the row's values, sums included, against five in release 0.4. The seventh is listed, as in 0.4: its namesake had moved away with its job, and the row names another job in the first space.

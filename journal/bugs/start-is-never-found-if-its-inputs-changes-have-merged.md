@@ -11,3 +11,5 @@
 **Test.** "a set's start is found if its input's changes return around it, in reverse" in `lab/bugs/order-of-return.test.js`.
 
 **Cost.** The first write to such a field across a restore evaluates the formula up to two more times, and reads the history once more. This was not measured.
+
+**Review.** A model that had not written this played 480 random stories on a real node, in which three devices changed sums, texts and sets that followed formulas, and returned in random orders. None stayed held, and none ended otherwise in silence. In 74 the result differed and a user had a conflict, and those were not traced. Of 240 of the stories, 19 ended so on both releases, and 49 more ended otherwise in silence on release 0.4. Retries and arrays of objects were only read.

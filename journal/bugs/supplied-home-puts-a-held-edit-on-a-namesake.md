@@ -11,3 +11,5 @@
 **Test.** `TestAHomeThatWasSaidIsNeverReplaced` in [unsaid_homes_test.go](../../internal/shard/routing/unsaid_homes_test.go).
 
 **Cost.** An admin cannot apply an edit that a node of 0.4 had rejected for want of a home. Its device can retry it, unless the record came to the space after a restore.
+
+**Review.** A model that had not written this read it with the gate and the guard for expiry, ran their tests, and found nothing wrong. It played none of them on real nodes.

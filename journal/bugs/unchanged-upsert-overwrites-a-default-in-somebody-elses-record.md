@@ -9,3 +9,5 @@
 **The fix** is in `merger.field`, in `internal/ops/importer/merge.go`. Where there is no base, every filled cell is said.
 
 **The test** is `TestACellThatEqualsTheDefaultIsKnownFromTheFirstUpsertOfSomebodyElsesRecord` in `internal/ops/cli`. The fix costs nothing: the second night used to say those cells.
+
+**Review.** A model that had not written this played three nights on 36 records that no import had made, with a number, a sum and a merged text that have defaults. Every number and sum was right, and no unchanged cell took back an edit. Six texts merged an edit with a changed cell, as in release 0.4. Unions and lists were not played.
