@@ -20,3 +20,8 @@ One of those runs also ended while an edit was still held for a missing record. 
 
 **The third kind, as far as we got.** The nodes' logs were kept. The device's seventh edit in one space had followed its job to another, and its ninth was decided at home. The recovery kept the ninth and lost the seventh. When that returned, the job's space rejected it, under a rule that had since been published, and kept it. But the device heard `applied`.
 Our guess was that its own space, which had passed that number, answered a repeat from its own receipts. Eight directed stories of that shape, with and without a lost answer and later edits to the same job, all told the device rightly. So that guess is wrong or incomplete. The real run also had an `overtaken` edit just before it.
+
+**Review.** A second reader, a model, agrees that the surviving half cannot be taken back, since it was confirmed and others may have built on it. The device could still be told that its edit was partly applied. An op that counts twice still fails the law.
+But the judge excused more than it said. It searched all of a history's answer, which also lists the edits that were *rejected*. In 7 games it so excused 27 ops, of which 13 had no other excuse, and each of those would have passed if it had wrongly counted. It now leaves that list out. In 15 more games it excused none, and they passed.
+Two faults remain. It would excuse a rejected edit of which both ops survived. And it does not read a record's former spaces, so it missed 84 of 846 survivors, and can still fail for the first kind.
+A sixteenth game, of seed 1 on a crowded machine, ran out of time in its last syncs, before anything was judged. Seven of the others took about 90 s, and the rest 30 s. Neither was traced.

@@ -285,7 +285,9 @@ func (g *game) noteTornOps() {
 		for _, collection := range lawCollections {
 			for _, r := range must.Get(s.AllRecords(s.ctx, name, collection, 1)) {
 				path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/history?version=1&limit=1000", name, collection, r["id"])
-				for _, tag := range tags.FindAllString(string(must.Get(admin.Get[json.RawMessage](s.ctx, s.Client, path))), -1) {
+				history := must.Get(admin.Get[map[string]json.RawMessage](s.ctx, s.Client, path))
+				delete(history, "rejected") // those have had no effect
+				for _, tag := range tags.FindAllString(string(must.Get(json.Marshal(history))), -1) {
 					g.ops[tag].isTorn = g.ops[tag].hasSibling
 				}
 			}
