@@ -13,6 +13,8 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `19488827` | Shared, at a load average of 6 to 60 | `make test` passed. It hung in the upgrades | [The twin stories expected a typed figure of release 0.1](bugs/twins-expect-a-typed-figure-of-release-01.md) |
 | `3569850d` | Quiet | Passed in 19 minutes | |
 | `b8a5b860` | CI's own | Failed in 17 minutes, in the upgrades | [The check of upgrades expected both releases to answer a new request alike](bugs/upgrade-check-expects-the-same-answers-to-new-requests.md) |
+| `277e8aba` | Shared, at a load average of 80 to 220 | Failed in 12 minutes | The product: in two fault runs a typed figure had no conflict with the one that its record was created with. A script had a lint error. Chromium's quota and the SDK's killed process ran out of time again, as in the second run below; both passed in the next run |
+| `2e0f44a1` | Shared, at a load average of 60 to 240 | Failed in 13 minutes | The product: a new hold for a formula's start also held typed figures of a sum. And [the test of timer slack asked one thread](bugs/test-of-timer-slack-asks-one-thread.md) |
 
 ## The second run
 

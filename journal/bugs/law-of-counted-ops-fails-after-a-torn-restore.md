@@ -16,7 +16,10 @@ The device lists the edit, a retry counts the surviving op once, and nothing is 
 The judge now restores the same shards into another cluster, and reads the records' histories there. It lets an op of a rejected edit count only if it is there, and its edit had another op. The guide to moves says so too.
 Our first version read the game's own cluster just after its restore. That cluster was still mending its moves, so records left under the reader, and it failed 3 of about 25 runs.
 
-One of those runs also ended while an edit was still held for a missing record. The game waited only for edits that a rule held. It now waits until no release is due, before its last syncs.
+One of those runs also ended while an edit was still held for a missing record. The game waited only for edits that a rule held. We had it wait until no release is due, and took that back, because the wait often never ends.
+With seeds 11 to 16, `/debug/due` still named a space's held edits after 25 s in three games of six, and in three of six with the nodes of `b8a5b860`. The kept nodes of one such game had nothing due once they were started again. That is a fault of the product, and is not traced. Until it is, the game can fail in that way.
+
+A later run had a fourth kind, once in about 60. A device had retried a held edit twice. Both of its ops counted once, but the device's last verdict was `parted`. Presumably one kept copy was released and a later one was judged again.
 
 **The third kind, as far as we got.** The nodes' logs were kept. The device's seventh edit in one space had followed its job to another, and its ninth was decided at home. The recovery kept the ninth and lost the seventh. When that returned, the job's space rejected it, under a rule that had since been published, and kept it. But the device heard `applied`.
 Our guess was that its own space, which had passed that number, answered a repeat from its own receipts. Eight directed stories of that shape, with and without a lost answer and later edits to the same job, all told the device rightly. So that guess is wrong or incomplete. The real run also had an `overtaken` edit just before it.

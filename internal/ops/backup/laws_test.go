@@ -22,7 +22,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -313,7 +312,6 @@ func (g *game) settle() {
 			}
 		}
 	}
-	localtest.Quiesce(g.t, g.Client) // an edit may also be held for a record that has only now returned
 	for _, c := range slices.Concat(g.tablets, g.tablets) {
 		g.sync(c)
 	}
