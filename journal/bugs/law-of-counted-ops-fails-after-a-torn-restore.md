@@ -27,4 +27,4 @@ Our guess was that its own space, which had passed that number, answered a repea
 **Review.** A second reader, a model, agrees that the surviving half cannot be taken back, since it was confirmed and others may have built on it. The device could still be told that its edit was partly applied. An op that counts twice still fails the law.
 But the judge excused more than it said. It searched all of a history's answer, which also lists the edits that were *rejected*. In 7 games it so excused 27 ops, of which 13 had no other excuse, and each of those would have passed if it had wrongly counted. It now leaves that list out. In 15 more games it excused none, and they passed.
 Two faults remain. It would excuse a rejected edit of which both ops survived. And it does not read a record's former spaces, so it missed 84 of 846 survivors, and can still fail for the first kind.
-A sixteenth game, of seed 1 on a crowded machine, ran out of time in its last syncs, before anything was judged. Seven of the others took about 90 s, and the rest 30 s. Neither was traced.
+A sixteenth game, of seed 1 on a crowded machine, ran out of time in its last syncs, before anything was judged. Seven of the others took about 90 s, and the rest 30 s. In 3 of 5 more games, the new wait was still for a release of held edits when we stopped it after 20 s. That wait may last three minutes, but the cluster's context in the test ends after two. Why the release takes so long was not traced.
