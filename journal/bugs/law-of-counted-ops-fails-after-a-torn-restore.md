@@ -16,8 +16,8 @@ The device lists the edit, a retry counts the surviving op once, and nothing is 
 The judge now restores the same shards into another cluster, and reads the records' histories there. It lets an op of a rejected edit count only if it is there, and its edit had another op. The guide to moves says so too.
 Our first version read the game's own cluster just after its restore. That cluster was still mending its moves, so records left under the reader, and it failed 3 of about 25 runs.
 
-One of those runs also ended while an edit was still held for a missing record. The game waited only for edits that a rule held. We had it wait until no release is due, and took that back, because the wait often never ends.
-With seeds 11 to 16, `/debug/due` still named a space's held edits after 25 s in three games of six, and in three of six with the nodes of `b8a5b860`. The kept nodes of one such game had nothing due once they were started again. That is a fault of the product, and is not traced. Until it is, the game can fail in that way.
+One of those runs also ended while an edit was still held for a missing record. The game waited only for edits that a rule held. We had it wait until no release is due, and took that back, because it often outlasted the game's two minutes.
+With seeds 11 to 16, `/debug/due` still named a space's held edits after 25 s in three games of six, and in three of six with the nodes of `b8a5b860`. We first took that for an edit that is never released, and then for a missed wake-up, but polling changed nothing. A trace showed the cause: an edit whose awaited record has left is tried once a second for a minute, by design, and counts as due meanwhile. The game can still fail in that way.
 
 A later run had a fourth kind, once in about 60. A device had retried a held edit twice. Both of its ops counted once, but the device's last verdict was `parted`. Presumably one kept copy was released and a later one was judged again.
 
