@@ -12,4 +12,4 @@
 
 **The tests** are `TestAnExpiredMoveOfItsNewParentCutsNobodyOffFromAChild`, and for the late child `TestALateChildIsCutOffWhenItsParentsMoveGrowsOld`.
 
-**Review.** A model played cut-offs with a retention of 16 s. A late child stayed cut off, and so did one whose new parent moved on with a cut-off. But the fix also forgets a cut-off that somebody asked for: once that parent's move has expired, a writer who was refused can edit the child again, until its own move expires. Release 0.4 never refused her, so the fix stays, and [the script](../../lab/open/scopes/cut-off-by-a-new-parent-ends-when-its-move-expires.mjs) is open. To mend it, the expiry would have to remember whether the pointer had been cut before.
+**Review.** A model played cut-offs with a retention of 16 s. A late child stayed cut off, and so did one whose new parent moved on with a cut-off. But the fix also forgets a cut-off that somebody asked for: once that parent's move has expired, a writer who was refused can edit the child again, until its own move expires. Release 0.4 never refused her, so the fix stayed. That has [since been mended](cut-off-ends-when-its-move-expires.md).

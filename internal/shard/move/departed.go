@@ -22,7 +22,7 @@ var departedRows = space.NewKind('O', "departed seats")
 const (
 	copyRow      = "c" // an address -> a Traveller
 	departureRow = "d" // the position at which it left, an address -> nothing
-	cutRow       = "x" // an address that has come back -> its [LastCut]
+	cutRow       = "x" // an address that has come back, or whose cut-off has outlasted the retention -> its [LastCut]
 )
 
 func rowOf(a lens.Address) string { return wire.Freeze(wire.AppendAddress(&a, nil)) }
@@ -134,25 +134,26 @@ func CutOff(tx *lead.Tx, left uint64) {
 	}
 }
 
-// cutOff is CutOff for one row. It reports false if the seat has come back since.
-func cutOff(tx *lead.Tx, row string) (_ lens.Address, isGone bool) {
+// cutOff is CutOff for one row. It returns the pointer as it was, and reports false if the seat has come back since.
+func cutOff(tx *lead.Tx, row string) (_ lens.Address, was seat.Seat, isGone bool) {
 	a := addressIn(row)
-	s := seat.Read(tx.View, a.Key).Of(a.Home)
-	if isGone = !s.IsHere() && s.Left == leftAt(row); isGone && s.Follows {
+	was = seat.Read(tx.View, a.Key).Of(a.Home)
+	if isGone = !was.IsHere() && was.Left == leftAt(row); isGone && was.Follows {
+		s := was
 		s.Follows = false
 		seat.Put(tx, a.Key, s)
 	}
-	return a, isGone
+	return a, was, isGone
 }
 
-// HasExpired reports whether a seat left a space at a position that is older than the retention.
-func HasExpired(v *space.View, a lens.Address, left uint64) bool {
-	_, isListed := v.Get(departedRows, departureRow+space.Number(left)+rowOf(a))
-	return left != 0 && !isListed
+// HasExpired reports whether a space's pointer has been cut only because its move is older than the retention.
+func HasExpired(v *space.View, a lens.Address, pointer seat.Seat) bool {
+	_, isListed := v.Get(departedRows, departureRow+space.Number(pointer.Left)+rowOf(a))
+	return pointer.Left != 0 && !isListed && LastCut(v, a) < max(pointer.Arrived, 1)
 }
 
 // LastCut returns where a seat arrived by the last move out of a space, or back to it, that has cut off its writers, or 0.
-// It leaves out the move of the space's present pointer.
+// It may leave out the move of the space's present pointer.
 func LastCut(v *space.View, a lens.Address) (arrived uint64) {
 	v.Decode(departedRows, cutRow+rowOf(a), func(r *wire.Reader) { arrived = r.Uint() })
 	return arrived
@@ -168,6 +169,10 @@ func keepCut(tx *lead.Tx, a lens.Address, back seat.Seat) {
 	if !back.Follows {
 		arrived = back.Stay
 	}
+	putLastCut(tx, a, arrived)
+}
+
+func putLastCut(tx *lead.Tx, a lens.Address, arrived uint64) {
 	tx.Put(departedRows, cutRow+rowOf(a), wire.Freeze(wire.AppendUint(nil, arrived)))
 }
 
@@ -184,8 +189,10 @@ func Expire(tx *lead.Tx, through uint64, most int) (isDone bool) {
 			break
 		} else if most--; most < 0 {
 			return false
-		} else if a, isGone := cutOff(tx, row); isGone {
-			Forget(tx, a)
+		} else if a, was, isGone := cutOff(tx, row); isGone {
+			if Forget(tx, a); !was.Follows {
+				putLastCut(tx, a, was.Arrived)
+			}
 		}
 		tx.Delete(departedRows, row)
 	}

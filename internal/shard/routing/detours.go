@@ -14,7 +14,7 @@ import (
 
 // The seat of a child that is added late goes straight to its parent's space. The spaces between have no pointer for it that could be
 // cut, so a writer is also cut off from it by the way that its parent took. So she is from a child that has been given another parent.
-// A parent whose move has expired counts as one that was never in her space, since a child that was added late expires with it.
+// A parent whose move has expired with no cut-off counts as one that was never in her space, since a child that was added late expires with it.
 // And a seat that comes back to a space takes the spaces of that loop off its way, so those are asked too.
 
 // maxAncestors is how many of the records above a child are looked at.

@@ -36,7 +36,7 @@ type Place struct {
 	Holders []string `json:",omitempty"`
 	// Detours is the result of [detours], if the seat is not in the space that was asked first.
 	Detours []byte `json:",omitempty"`
-	// HasExpired says that the seat left the space that was asked first longer ago than the retention.
+	// HasExpired says that the seat left the space that was asked first longer ago than the retention, and with no cut-off.
 	HasExpired bool `json:",omitempty"`
 	// LastCut is the [move.LastCut] of the space that has answered.
 	LastCut uint64 `json:",omitempty"`
@@ -101,7 +101,7 @@ var readSeats = query.Read[seatQuestion, []Place]{
 				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
 			}
 			place.IsCutOff = !place.IsHere() && (!place.Follows || q.Subject != "" && !decide.HadMet(v, q.Subject, place.Left))
-			place.HasExpired = q.From == "" && !place.IsHere() && !place.Follows && move.HasExpired(v, a, place.Left)
+			place.HasExpired = q.From == "" && !place.IsHere() && !place.Follows && move.HasExpired(v, a, place.Seat)
 			if q.From != "" && place.Moved {
 				place.LastCut = move.LastCut(v, a)
 			}

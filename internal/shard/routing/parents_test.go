@@ -169,10 +169,10 @@ func TestALateEditGivesNoChildToARecordThatItIsCutOffFrom(t *testing.T) {
 }
 
 func TestAnExpiredMoveOfItsNewParentCutsNobodyOffFromAChild(t *testing.T) {
-	for how, want := range map[string]string{"cut": "forbidden@b forbidden@b", "expired": "ok@b forbidden@b"} {
+	for how, want := range map[string]string{"cut": "forbidden@b forbidden@b", "expired": "ok@b forbidden@b", "cut and expired": "forbidden@b forbidden@b"} {
 		t.Run(how, func(t *testing.T) {
 			n, bo := withReading(t)
-			if n.move(routing.Move{From: a, To: b, CutOff: how == "cut"}, "k"); how == "expired" {
+			if n.move(routing.Move{From: a, To: b, CutOff: how != "expired"}, "k"); how != "cut" {
 				n.do(a, func(tx *lead.Tx) { move.Expire(tx, tx.Head(), 100) })
 			}
 			n.moveJob("j", a, b)
