@@ -1971,3 +1971,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A formula's start is never found if the changes to its input have merged](start-is-never-found-if-its-inputs-changes-have-merged.md)
 - [A late release of an empty space ended a later quarantine](a-late-release-of-an-empty-space-ends-a-quarantine.md)
 - [A release that had a quarantine's key was confirmed and dropped](a-release-with-a-quarantines-key-is-dropped.md)
+- [A cut and paste lost a hidden price if its author was promoted before she synced](cut-and-paste-before-a-promotion-loses-a-price.md)
+- [A cut-off by a child's new parent ended when that parent's move expired](cut-off-ends-when-its-move-expires.md)
+- [Colleagues were refused a file whose edit was held across the upgrade](duplicate-file-that-was-held-across-the-upgrade.md)

@@ -10,7 +10,7 @@
 
 **What it costs.** Each such removal is a conflict, pasted or not, and so tells its author that the entry had some hidden value.
 
-**What is left.** It goes by the token that sends the edit, since a removal has no base to say what was on show. If that may by then see the price, there is no conflict. To count every field that was ever hidden would have given the office a conflict for each removal. A lease on each `hide` that spares her token would say when she came to see the field. [A script](../../lab/open/scopes/cut-and-paste-loses-a-hidden-price-if-she-is-promoted-before-she-syncs.mjs) shows what is left.
+**What was left.** It went by the token that sends the edit, since a removal has no base to say what was on show. If that might by then see the price, there was no conflict. To count every field that was ever hidden would have given the office a conflict for each removal. That has [since been mended](cut-and-paste-before-a-promotion-loses-a-price.md).
 
 **The test** is `TestTheRemovalOfAnEntryHasNotSeenWhatTheRulesHideInIt`.
 

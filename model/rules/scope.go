@@ -33,8 +33,8 @@ type Scopes struct {
 	// unclear are the stored tables that go to nobody, since they could go with any of several parents.
 	unclear []schema.Slot
 	formers func() []formerScopes
-	// everHidden has the slots that these rules, or any before them, have hidden.
-	everHidden map[schema.Slot]bool
+	// everHidden has the slots that these rules, or any before them, have hidden, and everAltered their stored tables.
+	everHidden, everAltered map[schema.Slot]bool
 }
 
 // A Label is one value that one match gives. The one label of `match: all` has no value.

@@ -76,7 +76,7 @@ func rulesFiles(catalog *schema.Catalog) (files []rulesFile) {
 }
 
 func (s *Scopes) addHidings() error {
-	s.everHidden = map[schema.Slot]bool{}
+	s.everHidden, s.everAltered = map[schema.Slot]bool{}, map[schema.Slot]bool{}
 	for _, file := range rulesFiles(s.t.Catalog()) {
 		former := s.hidings
 		s.hidings = nil
@@ -95,7 +95,7 @@ func (s *Scopes) addHidings() error {
 		}
 		for _, h := range s.hidings {
 			for _, slot := range h.slots {
-				s.everHidden[slot] = true
+				s.everHidden[slot], s.everAltered[s.t.Catalog().Slot(slot).Table] = true, true
 			}
 		}
 	}

@@ -29,6 +29,11 @@ func newSight(t *lens.Translator, scopes *Scopes) (*Sight, error) {
 // MayHaveHidden reports whether any rules have hidden a slot from any token.
 func (s *Sight) MayHaveHidden(slot schema.Slot) bool { return s != nil && s.scopes.everHidden[slot] }
 
+// MayHaveHiddenIn is [Sight.MayHaveHidden] for all the slots of a stored table.
+func (s *Sight) MayHaveHiddenIn(table schema.Slot) bool {
+	return s != nil && s.scopes.everAltered[table]
+}
+
 // A Reader is a subject whose device has read a space as far as a cursor.
 type Reader struct {
 	Tenures Tenures

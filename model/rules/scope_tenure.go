@@ -36,10 +36,15 @@ const WholeSpace, BeforeScopes uint64 = 0, 2
 // and a time by which she had come.
 const BeforeLeases uint64 = 4
 
-// LeaseKeys returns those of the token's labels.
+// LeaseKeys returns those of the token's labels, and of the slots that it is not sent in records which may be entries of lists.
 func (a *Audience) LeaseKeys() (keys []uint64) {
 	for _, l := range a.Labels {
 		keys = append(keys, a.scopes.leaseKey(l))
+	}
+	for _, slot := range a.Hidden {
+		if _, isChild := a.scopes.Parent(a.scopes.t.Catalog().Slot(slot).Table); isChild && len(a.Labels) > 0 {
+			keys = append(keys, hidingKey(slot))
+		}
 	}
 	return keys
 }

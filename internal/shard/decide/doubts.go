@@ -37,7 +37,7 @@ func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash stri
 	w.reply.Work += budget.Ops(1)
 	if row := files.Read(w.tx.View, hash); row.Generation == 0 || row.WasSentBy(w.request.Subject) || files.IsProved(w.tx.View, hash, w.request.Subject) {
 		return
-	} else if w.config.MayDoubtFiles != nil && !w.config.MayDoubtFiles() {
+	} else if w.config.MayDoubtFiles != nil && !w.config.MayDoubtFiles() || w.wasHeldBeforeProofs() {
 		return
 	}
 	sources := append([]lens.Key{step.Key}, guard.Taken()...)
@@ -51,6 +51,15 @@ func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash stri
 		}
 		doubt.Put(w.tx, hash, w.request.Claims)
 	}
+}
+
+// wasHeldBeforeProofs reports whether the edit has been held since release 0.4. Its uploads have left no proof, and its author could then fetch any file.
+func (w *work) wasHeldBeforeProofs() bool {
+	if w.run.Redo == nil || w.isGuest() {
+		return false
+	}
+	kept := KeptAt(w.tx.View, w.run.Redo.Position)
+	return kept != nil && kept.Time < w.config.upgradedAt(w.tx)
 }
 
 // vouchForFiles ends a record's doubts about the references that a write adds to it, if its writer may fetch any file or has proved those.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -104,14 +105,19 @@ func openLeases(tx *lead.Tx, subject string, wasMet bool, metBy uint64) (_ rules
 }
 
 // endOfNoLeases returns a time by which such a subject had come. The log shows only that she came before its next entry, which in a
-// quiet space may be later than the scopes. A cluster that was founded for a restore knows nothing of the upgrade of the one before.
+// quiet space may be later than the scopes.
 func (c *Config) endOfNoLeases(tx *lead.Tx, now time.Time) uint64 {
+	return min(cmp.Or(c.upgradedAt(tx), math.MaxUint64), uint64(now.UnixMilli()))
+}
+
+// upgradedAt returns when the cluster left release 0.4, or 0. One that was founded for a restore knows nothing of the upgrade of the one before.
+func (c *Config) upgradedAt(tx *lead.Tx) uint64 {
 	if c.LeasesSince != nil {
-		if since := c.LeasesSince(); since != 0 && (len(tx.Epochs()) <= 1 || since > tx.Epoch()+epochSlack) {
-			return min(since, uint64(now.UnixMilli()))
+		if since := c.LeasesSince(); len(tx.Epochs()) <= 1 || since > tx.Epoch()+epochSlack {
+			return since
 		}
 	}
-	return uint64(now.UnixMilli())
+	return 0
 }
 
 // beginLeases comes before a space notes a meeting. If that is with a token for the whole, the rules may come to have scopes while she is away.

@@ -146,22 +146,35 @@ func (w *work) hadArrived(key lens.Key, setOut, cursor uint64) bool {
 }
 
 // takenHidden returns the slots in which others have given values to a record that goes with the entry which an op removes, and which
-// the rules hide from its token. Its author may go on to paste the entry elsewhere without them, as if her version lacked them.
+// the rules have hidden from her. Its author may go on to paste the entry elsewhere without them, as if her version lacked them.
 func (w *work) takenHidden(op *lens.Op, key lens.Key) (slots []schema.Slot) {
 	t := w.tx.Translator()
-	if op.Kind() != lens.Delete || !w.isGuarded() || w.guarding.guard == nil || !t.ShowsAsList(w.run.Version, op.Table) ||
-		!w.guarding.guard.Alters(key.Table) || !w.marks.Exists(key) {
+	if op.Kind() != lens.Delete || !w.book.Sight.MayHaveHiddenIn(key.Table) || !t.ShowsAsList(w.run.Version, op.Table) || !w.marks.Exists(key) {
 		return nil
 	}
 	record := w.marks.Record(key.Table, key.ID).Public()
 	for i := 0; !record.Deleted() && i < len(record.Cells); i++ {
 		c := &record.Cells[i]
-		if slot := t.Slot(c.Slot); slices.Contains(w.guarding.guard.Hidden, c.Slot) && c.Subject != w.request.Subject && t.IsChosen(c) &&
-			slot != nil && isMissed(slot, t.FoldField(slot, record.Cells)[slot.Index].Value) {
+		if slot := t.Slot(c.Slot); w.book.Sight.MayHaveHidden(c.Slot) && c.Subject != w.request.Subject && t.IsChosen(c) &&
+			slot != nil && w.mayHaveLacked(op, c.Slot) && isMissed(slot, t.FoldField(slot, record.Cells)[slot.Index].Value) {
 			slots = append(slots, c.Slot)
 		}
 	}
 	return slots
+}
+
+// mayHaveLacked reports whether the rules hide a slot from an op's token, or hid it from its subject's downloads at its cursor.
+// A guest's cursor is of another space than these leases.
+func (w *work) mayHaveLacked(op *lens.Op, slot schema.Slot) bool {
+	if w.isGuarded() && w.guarding.guard != nil && slices.Contains(w.guarding.guard.Hidden, slot) {
+		return true
+	}
+	cursor := op.Seen.Cursor.Position
+	return !op.Program && w.sentTo() == w.tx.Name() && tenures{w}.Leases().MayHaveLacked(slot, cursor, func() uint64 { return w.timeAtCursor(op.Key, cursor) })
+}
+
+func (w *work) timeAtCursor(key lens.Key, cursor uint64) uint64 {
+	return history{w}.timeOf(key, &rules.PastStep{Stamp: lens.Stamp{Position: cursor, Time: w.now}})
 }
 
 // isMissed reports whether a value says more than its slot would in a copy that was made without it.
@@ -192,8 +205,7 @@ func (w *work) wasOutOfPart(op *lens.Op, key lens.Key) bool {
 	} else if part == nil && !(tenures{w}).Leases().HaveLabels() {
 		return false
 	}
-	reader := rules.Reader{Tenures: tenures{w}, Part: part, Cursor: cursor}
-	reader.Time = history{w}.timeOf(key, &rules.PastStep{Stamp: lens.Stamp{Position: cursor, Time: w.now}})
+	reader := rules.Reader{Tenures: tenures{w}, Part: part, Cursor: cursor, Time: w.timeAtCursor(key, cursor)}
 	if isOnCopy(op) && op.Again == nil {
 		reader.Had = op.Key
 	}

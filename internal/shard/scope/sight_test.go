@@ -181,12 +181,15 @@ func TestADeleteHasNotSeenARecordThatHadLeftDevicesByItsTime(t *testing.T) {
 }
 
 func TestTheRemovalOfAnEntryHasNotSeenWhatTheRulesHideInIt(t *testing.T) {
+	office := []string{"dispatcher"}
 	for _, c := range []struct {
-		role, entry, below string
-		want               []string
+		// A story has a letter for each download, by a fitter, a supervisor or a whole token. A dot is another edit, and ! is her removal.
+		story, entry, below string
+		want                []string
 	}{
-		{"fitter", "917", "null", []string{"dispatcher"}}, {"fitter", "null", "917", []string{"dispatcher"}},
-		{"fitter", "null", "null", nil}, {"supervisor", "917", "917", nil},
+		{"f!", "917", "null", office}, {"f!", "null", "917", office}, {"f!", "null", "null", nil}, {"s!", "917", "917", nil},
+		{"f!s", "917", "null", office}, {"f!.s", "null", "917", office}, {"f!w", "917", "null", office}, {"s.f.f!.s", "917", "null", office},
+		{"f.s.s!", "917", "917", nil}, {"f.w.w!", "917", "917", nil}, {"s!.f.s", "917", "917", nil},
 	} {
 		r := newRig(t, machine.Config{})
 		r.migrate(`{version: 3, steps: [{add: jobs.parts, type: list, of: {cost: int, seals: {type: list, of: {cost: int}}}}]}`)
@@ -203,9 +206,22 @@ func TestTheRemovalOfAnEntryHasNotSeenWhatTheRulesHideInIt(t *testing.T) {
 			{"op": "create", "collection": "jobs.parts.seals", "id": "s", "parent": "p", "set": {"cost": `+c.below+`}}]`), &named))
 		priced := must.Get(lower.Resolve(r.trans, 3, named))
 		expect(t, "the office's verdict", r.send(decide.Caller{Subject: "dispatcher", Author: "desk"}, 3, priced)[0].Reason, "")
-		ana := r.device("ana", map[string]any{"role": c.role})
-		ana.sync()
-		expect(t, "her verdict", ana.edit(3, `delete jobs.parts p`), "")
+		var ana *device
+		var removal []lens.Op
+		for i, step := range c.story {
+			switch step {
+			case '.':
+				r.dispatch(fmt.Sprintf(`update jobs j {"notes": "%d"}`, i))
+			case '!':
+				removal = r.ops(3, ana.Cursor, `delete jobs.parts p`)
+			default:
+				if ana = r.device("ana", map[string]any{"role": map[rune]string{'f': "fitter", 's': "supervisor"}[step]}); step == 'w' {
+					ana.claims = ""
+				}
+				ana.sync()
+			}
+		}
+		expect(t, "her verdict", r.send(decide.Caller{Subject: "ana", Author: ana.Author, Claims: ana.claims}, 3, removal)[0].Reason, "")
 		var losers []string
 		r.View(depot, func(v *space.View) {
 			for _, conflict := range v.Conflicts(key("jobs.parts", "p")) {

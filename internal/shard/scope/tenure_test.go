@@ -10,6 +10,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -317,5 +319,28 @@ func TestADoubtHasNoCursorFromAfterItsToken(t *testing.T) {
 		expect(t, "doubts", len(doubts), i+1)
 		expect(t, "her claims", claims, string(cleo.claims))
 		expect(t, "a cursor from the past", doubts[0].Seen.Position < r.head(), true)
+	}
+}
+
+func TestAnEditThatWasHeldBeforeTheUpgradeNeedsNoProofOfItsFiles(t *testing.T) {
+	for _, isUpgradeLater := range []bool{true, false} {
+		r, ana, _ := twoJobs(t)
+		hash := strings.Repeat("ab", 32)
+		r.Do(depot, func(tx *lead.Tx) { files.Put(tx, files.File{Hash: hash, Generation: 1}) })
+		r.upgraded.Store(uint64(r.now().UnixMilli()))
+		r.publish(allRules + "rules: [{name: broken, collection: jobs, on: update, allow: 'int(after.assignee) > 0'}]")
+		expect(t, "held", strings.HasPrefix(ana.edit(1, `update jobs j-ana {"notes": "`+hash+`"}`), "rule broken cannot judge"), true)
+		position := r.head()
+		if r.publish(allRules); isUpgradeLater {
+			r.upgraded.Store(uint64(r.now().UnixMilli()))
+		}
+		var release decide.Request
+		r.View(depot, func(v *space.View) {
+			kept := decide.KeptAt(v, position)
+			release = decide.Request{Caller: kept.Caller, AppVersion: 1, Runs: []decide.Run{kept.Again(depot, r.trans, true)}}
+		})
+		reply := must.Get(decide.DecodeReply(must.Get(r.Leader.Call(t.Context(), shardtest.ID, decide.Method, release.Encode()))))
+		expect(t, "the verdict", reply.Outcomes[0].Verdicts[0].Reason, "")
+		r.View(depot, func(v *space.View) { expect(t, "believed", len(files.ReadDoubts(v, hash)) == 0, isUpgradeLater) })
 	}
 }
