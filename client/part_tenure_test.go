@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -40,6 +41,67 @@ func TestWorkOnAChildOutlastsTheMoveOfItsFormerParent(t *testing.T) {
 	must.Get(all.QueueMove(jobs, "hers", crewB, nil))
 	d.syncsOnce(office)
 	d.gets(ana, edit, "")
+}
+
+// One edit is carried by itself, and several together.
+func TestWorkOnAChildOutlastsTheMoveOfItsNewParent(t *testing.T) {
+	for _, texts := range [][]string{{"Done"}, {"Begun", "Half", "Done"}} {
+		t.Run(texts[0], func(t *testing.T) {
+			t.Parallel()
+			d := depotWith(t, "{version: 1, "+byTech+"}")
+			office, all := d.user("office", crewA, crewB)
+			must.Get(all.Create(jobs, "hers", fields{"tech": "ana"}))
+			must.Get(all.Create(jobs, "his", fields{"tech": "bo"}))
+			must.Get(all.Create("notes", "n", fields{"job": "hers"}))
+			d.syncsOnce(office)
+			ana, hers := d.contractor("ana")
+			var edits []*client.Edit
+			for _, text := range texts {
+				edits = append(edits, must.Get(hers.Update("notes", "n", fields{"text": text})))
+			}
+			must.Get(all.Update("notes", "n", fields{"job": "his"}))
+			must.Get(all.QueueMove(jobs, "his", crewB, nil))
+			d.syncsOnce(office)
+			for _, edit := range edits {
+				d.gets(ana, edit, "")
+			}
+			d.gets(ana, must.Get(hers.Create("notes", "another", fields{"job": "his"})), lens.RuleRefused)
+		})
+	}
+}
+
+func TestAMoveGivesANewcomerNothingThatHerCrewOnceHad(t *testing.T) {
+	for _, c := range []struct {
+		name, crewBefore string
+		want             lens.Code
+	}{{"a newcomer to the space", "", lens.RuleRefused}, {"one from another crew", "green", lens.RuleRefused}, {"a former holder", "blue", ""}} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			d := depotWith(t, "{version: 1, scopes: [{collection: jobs, match: [{record: tech, token: auth.crew}]}]}")
+			joins := func(crew string) (*client.Client, *client.Space) {
+				grant := auth.Grant{Subject: "ana", WritePart: []string{crewA}, Expires: time.Now().Add(time.Hour)}
+				config, token := d.configFor(grant, client.NewMemory(), crewA), must.Get(d.signer.Sign(auth.Claims{Grant: grant, Extra: fields{"crew": crew}}))
+				config.Network.Token = func(context.Context) (string, error) { return token, nil }
+				c, s := d.open(config)
+				d.syncsOnce(c)
+				return c, s
+			}
+			office, all := d.user("office", crewA, crewB)
+			must.Get(all.Create(jobs, "j", fields{"tech": "blue"}))
+			if d.syncsOnce(office); c.crewBefore != "" {
+				joins(c.crewBefore)
+			}
+			must.Get(all.Update(jobs, "j", fields{"tech": "red"}))
+			d.syncsOnce(office)
+			ana, hers := joins("blue")
+			must.Get(all.QueueMove(jobs, "j", crewB, nil))
+			d.syncsOnce(office)
+			first, second := must.Get(hers.Create("notes", "first", fields{"job": "j"})), must.Get(hers.Create("notes", "second", fields{"job": "j"}))
+			d.gets(ana, first, c.want)
+			d.gets(ana, second, c.want)
+			d.gets(ana, must.Get(hers.Create("notes", "alone", fields{"job": "j"})), c.want)
+		})
+	}
 }
 
 func TestAFormerHoldersEditThatIsHeldInAnotherSpaceIsReleased(t *testing.T) {

@@ -1974,3 +1974,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A cut and paste lost a hidden price if its author was promoted before she synced](cut-and-paste-before-a-promotion-loses-a-price.md)
 - [A cut-off by a child's new parent ended when that parent's move expired](cut-off-ends-when-its-move-expires.md)
 - [Colleagues were refused a file whose edit was held across the upgrade](duplicate-file-that-was-held-across-the-upgrade.md)
+- [A record's new space misjudged who had held it](new-space-misjudges-who-has-held-a-record.md)

@@ -123,6 +123,8 @@ type Tenures interface {
 	Met() (position, time uint64)
 	// TimeOf returns when the server applied an op to a record, or an earlier time.
 	TimeOf(record lens.Key, op *lens.Stamp) uint64
+	// Testimony returns that of the space to which the edit was sent, if that is another.
+	Testimony(record lens.Key) Testimony
 }
 
 // judgeTrespass refuses a step that [Guard.trespasses]. It holds it while the rules do not say whose such records are.
@@ -166,7 +168,7 @@ func (g *Guard) mayChange(key lens.Key) bool {
 	if g.held[key] || !g.Record(key).Exists() {
 		return true
 	}
-	isHers := g.HasHadArrivals && g.Record(key).Arrived != 0 || g.Holds(key, g.Record) || g.hasMade(key) || g.hasHeld(key)
+	isHers := g.HasHadArrivals && g.Record(key).Arrived != 0 || g.Holds(key, g.Record) || g.hasMade(key) || g.hasHeldAnywhere(key)
 	if isHers {
 		if g.held == nil {
 			g.held = map[lens.Key]bool{}
@@ -229,10 +231,17 @@ func (g *Guard) past() past {
 	return p
 }
 
-func (g *Guard) hasHeld(key lens.Key) bool {
-	p := g.past()
-	return g.hasWorkedOn(&p, key) || g.hasHeldAll(&p, key) || g.hasHeldUnder(&p, formerScopes{Scopes: g.scopes}, key) ||
-		slices.ContainsFunc(g.scopes.formers(), func(f formerScopes) bool { return g.hasHeldUnder(&p, f, key) })
+func (g *Guard) hasHeldAnywhere(key lens.Key) bool {
+	testimony := g.Tenures.Testimony(key)
+	return testimony.HasHeld || g.hasHeld(new(g.past()), key, g.Record(key), stretch{testimony.NoneBefore, math.MaxUint64})
+}
+
+// A stretch has the positions at which a tenure may have ended.
+type stretch struct{ from, through uint64 }
+
+func (g *Guard) hasHeld(p *past, key lens.Key, record *lens.Record, within stretch) bool {
+	hasHeldUnder := func(s formerScopes) bool { return g.hasHeldUnder(p, s, key, within) }
+	return g.hasWorkedOn(p, key) || g.hasHeldAll(p, key, record) || hasHeldUnder(formerScopes{Scopes: g.scopes}) || slices.ContainsFunc(g.scopes.formers(), hasHeldUnder)
 }
 
 // hasWorkedOn reports whether she changed a record under a release that gave no leases, which is the only trace of her tokens of then.
@@ -244,9 +253,9 @@ func (g *Guard) hasWorkedOn(p *past, key lens.Key) bool {
 }
 
 // hasHeldAll reports whether a record is older than the end of a token for the whole space.
-func (g *Guard) hasHeldAll(p *past, key lens.Key) bool {
+func (g *Guard) hasHeldAll(p *past, key lens.Key, record *lens.Record) bool {
 	until := g.wholeUntil(p)
-	return until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key, g.Record(key)))) < until
+	return until != 0 && g.Tenures.TimeOf(key, new(g.birthOf(key, record))) < until
 }
 
 // wholeUntil returns that end, or 0. Whoever came before there were scopes had such a token.
@@ -260,9 +269,9 @@ func (g *Guard) wholeUntil(p *past) uint64 {
 }
 
 // hasHeldUnder goes back through the labels that some scopes give a record, for as long as its history has them.
-func (g *Guard) hasHeldUnder(p *past, s formerScopes, key lens.Key) bool {
+func (g *Guard) hasHeldUnder(p *past, s formerScopes, key lens.Key, within stretch) bool {
 	present := s.labelsFor(g.claims)
-	for end, count := uint64(math.MaxUint64), 0; count <= maxTenures && end >= p.met; count++ {
+	for end, count := within.through, 0; count <= maxTenures && end >= max(p.met, within.from); count++ {
 		line := s.lineageOf(key, func(key lens.Key) *lens.Record { return g.before(key, end) })
 		if len(line) == 0 {
 			break

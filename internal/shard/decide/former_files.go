@@ -124,3 +124,5 @@ func (h *hindsight) Met() (position, time uint64) {
 }
 
 func (h *hindsight) TimeOf(_ lens.Key, op *lens.Stamp) uint64 { return h.v.TimeAt(op.Position) }
+
+func (h *hindsight) Testimony(lens.Key) rules.Testimony { return rules.Testimony{} }

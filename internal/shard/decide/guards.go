@@ -19,6 +19,8 @@ type guarding struct {
 	sentTo  string
 	isBound bool
 	guard   *rules.Guard // nil unless they do, and the rules have scopes
+	// testified has the guard's answers to [work.testify], since a backlog has many edits to each record.
+	testified map[testified]rules.Testimony
 }
 
 // isGuarded reports whether the edit's token holds only a part of the space.
@@ -121,6 +123,7 @@ func (w *work) newGuarding() guarding {
 	claims, _ := w.request.Claims.Decode().(map[string]any)
 	if g.isBound = auth.IsGuarded(claims, w.sentTo(), w.tx.Name()); g.isBound && w.book.Scopes != nil {
 		m := w.openMarks()
+		g.testified = map[testified]rules.Testimony{}
 		g.guard = &rules.Guard{
 			Audience: w.book.Scopes.Audience(claims), Subject: w.request.Subject, Record: w.readToJudge, Children: m.ChildIDs, History: departures{history{w}}, Tenures: tenures{w},
 			HasHadArrivals: !auth.IsGuarded(claims, w.sentTo(), w.sentTo()),

@@ -197,23 +197,26 @@ type Visit struct {
 	IsNewWriter bool
 	// Left is the position at which the first of the edit's records left the edit's own space. A carrier of release 0.4 gives 0.
 	Left uint64
+	// Testimonies are those of the [Search].
+	Testimonies Testimonies
 }
 
 // These are the tags of later fields, which a node of release 0.2 ignores.
 const (
-	renumberedTag = 1  // [Visit.Renumbered]
-	newWriterTag  = 2  // [Visit.IsNewWriter]
-	lateTag       = 3  // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
-	backlogTag    = 7  // [Request.Backlog]
-	patientTag    = 8  // [Request.IsPatient]
-	movedTag      = 4  // [Request.Moved]
-	wholesTag     = 9  // [Run.Whole]
-	revisionTag   = 10 // [Redo.Revision]
-	leftTag       = 12 // [Visit.Left]
-	refusedTag    = 16 // [Redo.WasRefused], once for each such run
-	inheritedTag  = 1  // [Reply.IsInherited]
-	triedTag      = 2  // [Reply.Tried]
-	parentsTag    = 3  // [Search.Parents], in a [Reply] or a [Survey]
+	renumberedTag  = 1  // [Visit.Renumbered]
+	newWriterTag   = 2  // [Visit.IsNewWriter]
+	lateTag        = 3  // [Run.Visits] and [Run.Carried], which wait for [lead.Leader.MayBatch]
+	backlogTag     = 7  // [Request.Backlog]
+	patientTag     = 8  // [Request.IsPatient]
+	movedTag       = 4  // [Request.Moved]
+	wholesTag      = 9  // [Run.Whole]
+	revisionTag    = 10 // [Redo.Revision]
+	leftTag        = 12 // [Visit.Left]
+	refusedTag     = 16 // [Redo.WasRefused], once for each such run
+	inheritedTag   = 1  // [Reply.IsInherited]
+	triedTag       = 2  // [Reply.Tried]
+	parentsTag     = 3  // [Search.Parents], in a [Reply] or a [Survey]
+	testimoniesTag = 24 // all [Testimonies], in a [Request] after lateTag, in a [Reply] or in a [Survey]
 )
 
 // appendFlag appends an empty later field if a flag is set.
@@ -254,7 +257,7 @@ func (q *Request) Encode() []byte {
 		}
 	}
 	b = appendFlag(b, patientTag, q.IsPatient)
-	return appendMoved(appendLate(appendWholes(b, q.Runs), q.Runs), &q.Moved)
+	return appendMoved(appendTestimonies(appendLate(appendWholes(b, q.Runs), q.Runs), q.testimonies()...), &q.Moved)
 }
 
 // append appends all but the later fields.
@@ -307,7 +310,8 @@ func (q *Request) decode(encoded []byte) error {
 			q.IsPatient = true
 		case tag == movedTag:
 			q.Moved = readMoved(field)
-		case tag == lateTag && q.readLate(field) != nil, tag == wholesTag && q.readWholes(field) != nil:
+		case tag == lateTag && q.readLate(field) != nil, tag == wholesTag && q.readWholes(field) != nil,
+			tag == testimoniesTag && readTestimonies(field, q.testimonies()...) != nil:
 			r.Fail()
 		}
 	}
@@ -364,6 +368,8 @@ type Search struct {
 	Doubted []Target
 	// Parents are the other records that have left, and below which it would put one. They need not be where its own are.
 	Parents []lens.Address
+	// Testimonies are about some of those, and of Named.
+	Testimonies Testimonies
 }
 
 // Sought returns Named, followed by Parents.
@@ -395,7 +401,7 @@ func (a *Reply) encode() []byte {
 	if len(a.Search.Parents) > 0 {
 		b = wire.AppendString(wire.AppendUint(b, parentsTag), wire.Freeze(wire.AppendList(nil, a.Search.Parents, wire.AppendAddress)))
 	}
-	return b
+	return appendTestimonies(b, &a.Search.Testimonies)
 }
 
 // DecodeReply decodes the answer of [Method], and keeps the bytes.
@@ -411,6 +417,10 @@ func DecodeReply(encoded []byte) (a Reply, _ error) {
 			a.Tried = new(wire.NewReader(field)).Uint()
 		case parentsTag:
 			a.Search.Parents = wire.ReadList(new(wire.NewReader(field)), readAddress)
+		case testimoniesTag:
+			if err := readTestimonies(field, &a.Search.Testimonies); err != nil {
+				return a, err
+			}
 		}
 	}
 	return a, r.End()

@@ -208,7 +208,7 @@ func (w *work) keepGuestReceipt(e *edit) {
 
 func (w *work) sendElsewhere(e *edit) Stop {
 	w.reply.Search = w.search()
-	w.reply.Search.Doubted = w.mayBeTorn(e)
+	w.reply.Search.Doubted, w.reply.Search.Testimonies = w.mayBeTorn(e), w.testify(w.reply.Search.Sought())
 	if e.hasForeign && !w.run.Forbidden {
 		w.watch(w.reply.Search.Named)
 	}

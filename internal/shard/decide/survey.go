@@ -37,7 +37,7 @@ func (s *Survey) encode() []byte {
 		return e.Search.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, e.Writer), e.Seq), e.Next))
 	})
 	parents := wire.AppendList(nil, s.Late, func(e *LateEdit, b []byte) []byte { return wire.AppendList(b, e.Parents, wire.AppendAddress) })
-	return wire.AppendString(wire.AppendUint(b, parentsTag), wire.Freeze(parents))
+	return appendTestimonies(wire.AppendString(wire.AppendUint(b, parentsTag), wire.Freeze(parents)), s.testimonies()...)
 }
 
 // DecodeSurvey decodes the answer of [SurveyMethod], and keeps the bytes.
@@ -54,6 +54,8 @@ func DecodeSurvey(encoded []byte) (s Survey, _ error) {
 			for i := range min(len(parents), len(s.Late)) {
 				s.Late[i].Parents = parents[i]
 			}
+		} else if tag == testimoniesTag && readTestimonies(field.Rest(), s.testimonies()...) != nil {
+			r.Fail()
 		}
 	}
 	return s, r.End()

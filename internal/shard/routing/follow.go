@@ -32,6 +32,8 @@ type finding struct {
 	held    []decide.HeldElsewhere
 	erased  []decide.ErasedSeat
 	named   []lens.Address // those of the search, as their seats have them
+	// testimonies are those of the search.
+	testimonies decide.Testimonies
 }
 
 // isTurnedAway reports whether the edit names a record of a space that is closed to it, and that has never been anywhere else.
@@ -41,7 +43,7 @@ func (f *finding) isTurnedAway() bool { return !f.allowed && f.Stay == 0 }
 func (f *finding) visit(isOvertaken, isNewWriter bool) decide.Visit {
 	return decide.Visit{
 		Space: f.Space, Stay: f.Stay, Apart: f.apart, Allowed: f.allowed, Named: f.named, Held: f.held, Erased: f.erased,
-		Overtaken: isOvertaken, IsNewWriter: isNewWriter,
+		Overtaken: isOvertaken, IsNewWriter: isNewWriter, Testimonies: f.testimonies,
 	}
 }
 
@@ -160,7 +162,7 @@ func (k *carrier) findingOf(from string, search *decide.Search, places []Place) 
 	// A parent that is in another space gains no child.
 	gainsChild := func(p Place) bool { return p.Space == places[0].Space && isForbidden(p) }
 	allowed := !slices.ContainsFunc(places[:len(search.Named)], isForbidden) && !slices.ContainsFunc(places[len(search.Named):], gainsChild)
-	found := &finding{Place: places[0], allowed: allowed, places: map[lens.Address]Place{}}
+	found := &finding{Place: places[0], allowed: allowed, places: map[lens.Address]Place{}, testimonies: search.Testimonies}
 	for i, a := range search.Named {
 		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
 		found.isRenumbered = found.isRenumbered || places[i].IsRenumbered
