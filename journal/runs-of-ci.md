@@ -15,7 +15,9 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `b8a5b860` | CI's own | Failed in 17 minutes, in the upgrades | [The check of upgrades expected both releases to answer a new request alike](bugs/upgrade-check-expects-the-same-answers-to-new-requests.md) |
 | `277e8aba` | Shared, at a load average of 80 to 220 | Failed in 12 minutes | The product: in two fault runs a typed figure had no conflict with the one that its record was created with. A script had a lint error. Chromium's quota and the SDK's killed process ran out of time again, as in the second run below; both passed in the next run |
 | `2e0f44a1` | Shared, at a load average of 60 to 240 | Failed in 13 minutes | The product: a new hold for a formula's start also held typed figures of a sum. And [the test of timer slack asked one thread](bugs/test-of-timer-slack-asks-one-thread.md) |
-| `cb64a2a1` | Shared, at a load average of 40 to 270 | `make test` passed. Its upgrades were still running when this page was written | `make test-upgrade` had passed on `dab6bf44` |
+| `cb64a2a1` | Shared, at a load average of 40 to 270 | Passed in 20 minutes | |
+| `a61c5d20` | Quiet | Passed in 17 minutes | |
+| `a61c5d20` | CI's own | Passed in 17 minutes | |
 
 ## The second run
 

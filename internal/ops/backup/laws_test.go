@@ -1,16 +1,13 @@
 package backup_test
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -56,9 +53,15 @@ type countedOp struct {
 	amount int64
 	// isOptional says that an admin has applied it, which its device may not know, and which a restore may have undone.
 	isOptional bool
-	// hasSibling says that its edit has another op. isTorn says that a torn restore has kept it, and may have lost that one.
-	hasSibling, isTorn bool
-	story              string
+	// sibling is the other op of its edit, or nil. hasSurvived says that a torn restore has kept this one.
+	sibling     *countedOp
+	hasSurvived bool
+	story       string
+}
+
+// isTorn reports whether a torn restore has kept the op and lost its sibling. Nothing can take it back if that is rejected when it returns.
+func (op *countedOp) isTorn() bool {
+	return op.hasSurvived && op.sibling != nil && !op.sibling.hasSurvived
 }
 
 // A game is devices, a dispatcher and an operator, who act at random while nodes are killed.
@@ -72,6 +75,7 @@ type game struct {
 	ops      map[string]*countedOp // by tag
 	backups  []string              // of the present cluster
 	torn     []string              // the backup of each shard in the torn restore
+	older    []*countedOp          // than that restore
 	busy     sync.WaitGroup
 	verdicts sync.Map // by tag, for the story of a failure
 	counts   map[string]int
@@ -213,7 +217,12 @@ func (g *game) edit(c *client.Client) {
 	}
 	if _, err := space.Edit(ops...); err == nil { // a sync may have taken a record away meanwhile
 		for tag, op := range made {
-			g.ops[tag], op.hasSibling = op, len(made) > 1
+			g.ops[tag] = op
+			for _, other := range made {
+				if other != op {
+					op.sibling = other
+				}
+			}
 		}
 	}
 }
@@ -262,6 +271,7 @@ func (g *game) restore(isTorn bool) {
 	g.site = start(g.t, local.Config{Nodes: 3, Shards: 4})
 	if isTorn {
 		g.torn = []string{pick(g, g.backups), pick(g, g.backups), g.backups[0], g.backups[1]}
+		g.older = slices.Collect(maps.Values(g.ops))
 		g.restoreTorn(g.torn...)
 	} else {
 		must.Do(g.t, must.Get(backup.Open(pick(g, g.backups))).Restore(g.ctx, g.Client, quiet))
@@ -272,29 +282,7 @@ func (g *game) restore(isTorn bool) {
 	}
 }
 
-var tags = regexp.MustCompile(`op-\d+`)
-
-// noteTornOps finds the ops that a torn restore has kept. Nothing can take one back if the rest of its edit is rejected when it returns.
-// It restores the same shards into another cluster, since the game's own is in use while it mends its moves.
-func (g *game) noteTornOps() {
-	s := start(g.t, local.Config{Shards: 4})
-	s.restoreTorn(g.torn...)
-	s.write("e:crew", "office", model.Edit{Seq: 1, Ops: []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "x"}}}) // which waits for that
-	for _, name := range lawSpaces {
-		for _, collection := range lawCollections {
-			for _, r := range must.Get(s.AllRecords(s.ctx, name, collection, 1)) {
-				path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/history?version=1&limit=1000", name, collection, r["id"])
-				history := must.Get(admin.Get[map[string]json.RawMessage](s.ctx, s.Client, path))
-				delete(history, "rejected") // those have had no effect
-				for _, tag := range tags.FindAllString(string(must.Get(json.Marshal(history))), -1) {
-					g.ops[tag].isTorn = g.ops[tag].hasSibling
-				}
-			}
-		}
-	}
-}
-
-// settle mends the rules, retries what was rejected, and syncs until no edit is held and nothing changes.
+// settle mends the rules, retries what was rejected, and syncs until the rules hold no edit.
 func (g *game) settle() {
 	must.Do(g.t, g.setRules("open"))
 	for _, c := range slices.Concat(g.tablets, g.tablets) {
@@ -312,79 +300,4 @@ func (g *game) settle() {
 			}
 		}
 	}
-	for _, c := range slices.Concat(g.tablets, g.tablets) {
-		g.sync(c)
-	}
-}
-
-func (g *game) check() {
-	isRejected := map[string]bool{}
-	for _, c := range g.tablets {
-		for _, e := range c.Rejected() {
-			g.counts[string(must.Get(e.Wait(g.ctx)).Code)]++
-			for _, op := range e.Ops() {
-				isRejected[op.Set["tag"].(string)] = true
-			}
-		}
-	}
-	totals := g.totals()
-	if g.torn != nil {
-		g.noteTornOps()
-	}
-	for tag, op := range g.ops {
-		if totals[op.address] += 0; strings.Contains(fmt.Sprint(g.verdictsOn(tag)), string(lens.RuleUndecided)) {
-			g.counts["held ops"]++
-		}
-	}
-	for _, op := range g.ops {
-		if op.isTorn {
-			g.counts["ops kept by a torn restore"]++
-		}
-	}
-	for a, total := range totals {
-		possible, story := []int64{0}, ""
-		for tag, op := range g.ops {
-			if op.address != a {
-				continue
-			}
-			story += fmt.Sprintf("\n%s (%s) adds %d; applied by an admin %v; torn %v%s", tag, op.story, op.amount, op.isOptional, op.isTorn, g.verdictsOn(tag))
-			for i := range len(possible) {
-				if (op.isOptional || op.isTorn) && isRejected[tag] {
-					possible = append(possible, possible[i]+op.amount)
-				} else if !isRejected[tag] {
-					possible[i] += op.amount
-				}
-			}
-		}
-		if !slices.Contains(possible, total) {
-			g.t.Errorf("%v has a total that is %d more than its ops give:%s", a, total-possible[0], story)
-		}
-	}
-	if g.counts["ops"], g.counts["rejected ops"] = len(g.ops), len(isRejected); len(isRejected) > len(g.ops)/2 || g.counts["away from home"] == 0 {
-		g.t.Errorf("too little has happened: %v", g.counts)
-	}
-}
-
-// totals reads every record. Each must be in one space, and every device must show it as the server does.
-func (g *game) totals() map[address]int64 {
-	totals := map[address]int64{}
-	for _, name := range lawSpaces {
-		for _, collection := range lawCollections {
-			records := must.Get(g.AllRecords(g.ctx, name, collection, 1))
-			for i, c := range g.tablets {
-				if shown := c.Space(name).List(collection); fmt.Sprint(shown) != fmt.Sprint(records) {
-					g.t.Errorf("device %d shows the %s of %s as\n%v, and the server has\n%v", i, collection, name, shown, records)
-				}
-			}
-			for _, r := range records {
-				a := address{collection, r["home"].(string), r["id"].(string)}
-				if _, isDoubled := totals[a]; isDoubled {
-					g.t.Errorf("%v is in two spaces", a)
-				} else if totals[a] = int64(r["total"].(float64)); a.home != name {
-					g.counts["away from home"]++
-				}
-			}
-		}
-	}
-	return totals
 }

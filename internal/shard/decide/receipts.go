@@ -130,7 +130,9 @@ func (rs *receipts) add(tx *lead.Tx, verdicts []wire.Verdict) {
 		if v.Seq > rs.next {
 			rs.put(tx, isGap, &wire.Verdict{Seq: rs.next, Count: v.Seq - rs.next})
 		}
-		if isPlain(&v) && v.Seq >= rs.next {
+		if v.Seq < rs.next {
+			rs.replace(tx, &v)
+		} else if isPlain(&v) {
 			rs.recent = wire.AddVerdict(rs.recent, v)
 		} else {
 			rs.put(tx, isVerdict, &v)
@@ -149,10 +151,13 @@ func (rs *receipts) put(tx *lead.Tx, kind string, v *wire.Verdict) {
 	tx.Put(verdictRows, rs.row+kind+space.Number(v.Seq+v.Count-1), wire.Freeze(b))
 }
 
-// replace changes the verdict on one edit that was rejected. The caller saves the receipts.
+// replace stores a verdict on edits that may have others, which were rejections or are in doubt. The edits that shared a row with them
+// keep theirs, since one with no row counts as applied. The caller saves the receipts.
 func (rs *receipts) replace(tx *lead.Tx, v *wire.Verdict) {
-	for _, old := range rs.rows(isVerdict, v.Seq, v.Seq+1) {
-		for _, rest := range [...]wire.Verdict{cut(old, 0, v.Seq), cut(old, v.Seq+1, old.Seq+old.Count)} {
+	end := v.Seq + v.Count
+	for _, old := range rs.rows(isVerdict, v.Seq, end) {
+		tx.Delete(verdictRows, rs.row+isVerdict+space.Number(old.Seq+old.Count-1))
+		for _, rest := range [...]wire.Verdict{cut(old, 0, v.Seq), cut(old, end, old.Seq+old.Count)} {
 			if rest.Count > 0 {
 				rs.put(tx, isVerdict, &rest)
 			}

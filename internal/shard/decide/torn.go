@@ -55,11 +55,14 @@ func (w *work) targets(e *edit) (all []Target) {
 	return all
 }
 
-// mayBeTorn returns the edit's targets, with their homes, if it has several and may have been applied in an earlier epoch.
+// mayBeTorn returns the edit's targets, with their homes, if it has several and may have been applied in an earlier epoch, or under
+// another number: a held edit can be released while its retry is on the way.
 func (w *work) mayBeTorn(e *edit) []Target {
-	isOlder := func(op lens.Op) bool { return op.Seen.Cursor.Epoch != w.tx.Epoch() }
+	mayBeHad := func(op lens.Op) bool {
+		return op.Again != nil || len(w.tx.Epochs()) > 1 && op.Seen.Cursor.Epoch != w.tx.Epoch()
+	}
 	wasRejected := func(op lens.Op) bool { return op.Again != nil && op.Again.Rejected != "" }
-	if len(w.tx.Epochs()) < 2 || !slices.ContainsFunc(w.edit.Ops, isOlder) || slices.ContainsFunc(w.edit.Ops, wasRejected) {
+	if !slices.ContainsFunc(w.edit.Ops, mayBeHad) || slices.ContainsFunc(w.edit.Ops, wasRejected) {
 		return nil
 	}
 	all := w.targets(e)

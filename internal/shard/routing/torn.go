@@ -29,6 +29,8 @@ type traceQuestion struct {
 type trace struct {
 	HasLeft bool
 	Applied *wire.Verdict
+	// Lately is where it has had the op in this epoch under another number, if it has.
+	Lately *wire.Verdict `json:",omitempty"`
 }
 
 // readTraces looks for a receipt on each seat, which a guest leaves for ever. An edit that was decided in its own space has left none.
@@ -46,6 +48,8 @@ var readTraces = query.Read[traceQuestion, []trace]{
 				traces[i].Applied = &receipt.Verdict
 			} else if at := v.Whole(a.Key).Applied(q.Subject, key, q.IsProgram); at.Position != 0 && at.Epoch != r.Epoch() {
 				traces[i].Applied = &wire.Verdict{Seq: q.Seq, Count: 1, At: at, Space: q.Space}
+			} else if at.Position != 0 {
+				traces[i].Lately = &wire.Verdict{Seq: q.Seq, Count: 1, At: at, Space: q.Space}
 			}
 		}
 		return traces, in.Err()
@@ -80,9 +84,15 @@ func (k *carrier) trace(ctx context.Context, run *Run, found *finding, targets [
 // complete makes whole an edit that a recovery may have torn (decide/torn.go), and returns its verdict. That is nil if no record has had it.
 // Each part leaves receipts on its seats, so a carrier that stops half way loses nothing.
 func (k *carrier) complete(ctx context.Context, run Run, found *finding, targets []decide.Target) (verdict *wire.Verdict, _ decide.Stop, _ error) {
+	if len(targets) == 0 {
+		return nil, decide.NotStopped, nil
+	}
 	traces, err := k.trace(ctx, &run, found, targets)
 	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.HasLeft }) {
 		return nil, decide.Moving, err
+	}
+	if found.apart && !slices.ContainsFunc(traces, func(t trace) bool { return t.Lately == nil }) { // so it is not parted
+		return traces[0].Lately, decide.NotStopped, nil
 	}
 	// An op that writes several records is divided if it has been lost from only some, or they are now apart.
 	isDivided, lost := map[int]bool{}, map[string][]decide.Target{}
