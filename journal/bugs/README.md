@@ -1975,3 +1975,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A cut-off by a child's new parent ended when that parent's move expired](cut-off-ends-when-its-move-expires.md)
 - [Colleagues were refused a file whose edit was held across the upgrade](duplicate-file-that-was-held-across-the-upgrade.md)
 - [A record's new space misjudged who had held it](new-space-misjudges-who-has-held-a-record.md)
+- [After an unsafe recovery, a device heard `applied` for an edit that had been rejected](rejected-edit-is-answered-applied-after-a-torn-restore.md)
+- [The retry of a held edit was rejected as `parted`, although the edit had been applied](retry-of-a-released-edit-is-rejected-as-parted.md)

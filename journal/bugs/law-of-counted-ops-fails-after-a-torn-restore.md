@@ -28,3 +28,8 @@ Our guess was that its own space, which had passed that number, answered a repea
 But the judge excused more than it said. It searched all of a history's answer, which also lists the edits that were *rejected*. In 7 games it so excused 27 ops, of which 13 had no other excuse, and each of those would have passed if it had wrongly counted. It now leaves that list out. In 15 more games it excused none, and they passed.
 Two faults remain. It would excuse a rejected edit of which both ops survived. And it does not read a record's former spaces, so it missed 84 of 846 survivors, and can still fail for the first kind.
 A sixteenth game, of seed 1 on a crowded machine, ran out of time in its last syncs, before anything was judged. Seven of the others took about 90 s, and the rest 30 s. In 3 of 5 more games, the new wait was still for a release of held edits when we stopped it after 20 s. That wait may last three minutes, but the cluster's context in the test ends after two. Why the release takes so long was not traced.
+
+**How it ended.** The third kind was [a receipt that replaced its neighbour's](rejected-edit-is-answered-applied-after-a-torn-restore.md), and the fourth fits [the retry of a released edit](retry-of-a-released-edit-is-rejected-as-parted.md). Both are fixed.
+The judge now finds the survivors from each record's total, as the one subset of its random amounts that gives it. Histories could never have done that, since the space that had an op's history may be the one that was put back. It excuses an op only if its sibling did not survive, which is stricter than before: 0 to 7 ops in a game, where it had marked about 60.
+It also no longer waits for releases. It reads the server, syncs and reads the devices, and reads the server again, until the two readings agree, and judges that moment once.
+The game then passed 80 times in a row, four at a time on eight shared cores at load averages near 100. Just before, five games had run out of their two minutes while nine builds began on those cores.
