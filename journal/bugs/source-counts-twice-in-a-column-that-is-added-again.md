@@ -14,4 +14,4 @@ A row that has just its former figure goes on from that. Otherwise the usual way
 **The cost.** If the office changes a figure between such a swap and the source's copy, or while that copy is cut short and begun again, its figure replaces the record's with a conflict, where a difference would have been right.
 A table that is replaced whole, as by a dump and a reload, goes on from its former figures. So does a column that was replaced before the first start of release 0.5, if no copy came between.
 
-**Review.** A model that had not written this swapped a sum's column for a copy under load. The cost above is common then: 114 of 120 totals lacked additions, which were left in 305 conflicts. Release 0.4 counts both sides' in such a swap. It is now a known issue, with [a script](../../lab/open/user/swapped-sum-column-sets-aside-a-technicians-addition.mjs), and the fix stays, since the bug that it ended told nobody. No cure was tried. One would have to follow the filling of the new column in the stream.
+**Review.** A model that had not written this swapped a sum's column for a copy under load. The cost above is common then: 114 of 120 totals lacked additions, which were left in 305 conflicts. Release 0.4 counts both sides' in such a swap. [That has since been mended](swapped-sum-column-sets-aside-additions.md).

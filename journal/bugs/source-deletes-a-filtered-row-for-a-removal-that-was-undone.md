@@ -13,4 +13,4 @@ The first attempt let a later restore cancel the removal in the lead. It passed 
 
 **The cost.** The history is read once for each child that an edit takes past a filter. If it no longer has that edit, the row stays, and is listed.
 
-**Review.** A model that had not written this played six stories on real processes, with filters that read other records. Five kept the row, of which release 0.4 lost it in at least two. One still deletes it, as 0.4 does: the field hides a visit behind its twin and undoes that, and the database then changes the twin. A history is translated beside the other records as they are now, so the undoing looks like the last removal. It is open, with [a script](../../lab/open/user/source-deletes-a-row-that-another-row-has-hidden.mjs). No cure was tried. The source could list such a row whenever the filter reads other records.
+**Review.** A model that had not written this played six stories on real processes, with filters that read other records. Five kept the row, of which release 0.4 lost it in at least two. One still deletes it, as 0.4 does: the field hides a visit behind its twin and undoes that, and the database then changes the twin. A history is translated beside the other records as they are now, so the undoing looks like the last removal. [That is now mended too](source-deletes-a-row-that-another-row-has-hidden.md).

@@ -70,8 +70,10 @@ func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting
 
 // hasLeftByTheField reports whether an edit from the field is why a filter hides a record. The row's own values may be the cause
 // even after such an edit, if that has been undone since, so it must be the last by which the record has left the version.
+// A history is translated beside the other records as they are now, so it proves nothing of a filter that reads those.
 func (f *fates) hasLeftByTheField(ctx context.Context, t *table, id, space string) (isTheirs bool, _ error) {
-	if !f.leads[key{t.name, id}].IsRemoval {
+	readsOthers := f.merging.FieldReader(f.Version, t.shape.Identity(), nil) == nil
+	if readsOthers || !f.leads[key{t.name, id}].IsRemoval {
 		return false, nil
 	}
 	for after := new(model.Cursor); after != nil; {

@@ -243,3 +243,25 @@ func TestARowIsSentToItsParentsSpaceWhereverADeletedNamesakeWasNoted(t *testing.
 	w.selects("p1 j3 5; p2 j2 6", "SELECT id, wo_id, qty FROM part ORDER BY id")
 	w.selects("", problems)
 }
+
+func TestAFilterThatReadsOtherRecordsRemovesNoRow(t *testing.T) {
+	w := newWorld(t)
+	w.sql("%s; UPDATE visit SET remark = id", visits)
+	w.publishes(`{version: 3, steps: [{filter: visits, join: {twins: visits.remark == remark}, where: "size(twins.id) == 0 || twins.id[0] == id"}]}`)
+	s := w.withVisits()
+	s.Version, s.Columns = 3, []string{"status=state"}
+	stop := w.follow(s)
+	w.hears("following")
+	stop()
+	w.writes("d1:a", "update", "visits", "v2", fields{"remark": "v1"})
+	w.writes("d1:a", "update", "visits", "v2", fields{"remark": "v2"})
+	w.sql("UPDATE visit SET remark = 'v2' WHERE id = 'v1'")
+	w.follow(s)
+	w.awaits(true, func() any { return w.sql(problems) == "v2 deleted" || w.sql("SELECT id FROM visit") == "v1" })
+	if left := w.sql("SELECT id FROM visit ORDER BY id"); left != "v1; v2" {
+		t.Fatalf("only %s is left", left)
+	}
+	t.Log("a delete still removes one")
+	w.writes("d1:a", "delete", "visits", "v1", nil)
+	w.selects("v2", "SELECT id FROM visit")
+}

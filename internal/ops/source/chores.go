@@ -99,6 +99,9 @@ func (r *session) checkTables(ctx context.Context) error {
 	for i, t := range r.tables {
 		t.cascades, t.restorable = tables[i].cascades, tables[i].restorable
 	}
+	if r.state.IsCopied { // a column that has gone while its sum's has stayed is no copy of that
+		r.state.Twins = slices.DeleteFunc(r.state.Twins, tables.lacksColumn)
+	}
 	return nil
 }
 

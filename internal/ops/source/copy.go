@@ -106,12 +106,12 @@ func (r *session) copyTables(ctx context.Context) error {
 		return err
 	}
 	c := copying{session: r, seen: map[xxh3.Uint128]bool{}}
-	for _, stage := range []func(context.Context) error{c.open, c.lock, c.count, c.copyAll, c.unlock, c.removeAllOthers} {
+	for _, stage := range []func(context.Context) error{c.open, c.findSwaps, c.lock, c.count, c.copyAll, c.unlock, c.removeAllOthers} {
 		if err := stage(ctx); err != nil {
 			return err
 		}
 	}
-	r.state.NewSums = nil
+	r.state.NewSums, r.state.Twins, r.swaps = nil, nil, swaps{}
 	if err := r.compareAfterCopy(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
 	} else if err := r.findDeleted(ctx, slices.Sorted(maps.Keys(heads))); err != nil {

@@ -54,6 +54,7 @@ func (in *intake) carry(ctx context.Context, s *stretch) error {
 			return err
 		}
 		in.state.Place = s.last.place
+		in.state.noteTwins(s.events)
 		if err := p.carryOut(ctx, func() error { return in.planAhead(ctx) }); err != nil {
 			return err
 		}

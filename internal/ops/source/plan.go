@@ -192,11 +192,11 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 		return err
 	}
 	isAlone := p.listRows(events)
-	before := make([]values, len(p.touched))
+	before, twins := make([]values, len(p.touched)), make([][]twin, len(p.touched))
 	onAllCores(len(p.touched), func(i int) {
 		s := p.shadows[p.touched[i].key]
 		before[i], p.touched[i].wasHeld = s.known(), len(s.Held)+len(s.Unreadable)+len(s.Deferred) > 0
-		s.Held = nil
+		s.Held, twins[i] = nil, s.Twins
 	})
 	for i := range p.touched {
 		p.before[p.touched[i].key] = before[i]
@@ -218,7 +218,7 @@ func (p *planning) apply(ctx context.Context, events []event) error {
 		}
 	}
 	for i, row := range p.touched {
-		p.shadows[row.key].updateUnshared(row.table, before[i], p.state.NewSums)
+		p.shadows[row.key].updateUnshared(row.table, before[i], p.swaps.newTo(row.key, twins[i], p.state.NewSums))
 	}
 	return nil
 }
@@ -268,6 +268,7 @@ func (p *planning) applyOne(e *event) {
 	switch e.action {
 	case stored:
 		s.take(e.table, e.row, p.Zone)
+		s.Twins = e.twins
 	case removed:
 		s.Values[lifeOf], s.Unreadable = gone, nil
 	}

@@ -64,14 +64,20 @@ func (r *session) takeSnapshot(ctx context.Context) (pglogrepl.LSN, error) {
 	return pglogrepl.ParseLSN(made.ConsistentPoint)
 }
 
+const (
+	useEncoding = "SELECT set_config('client_encoding', $1, true)"
+	// slotChanges are the messages that a slot has up to a point, for a publication.
+	slotChanges = "pg_logical_slot_peek_binary_changes($1, $2::text::pg_lsn, NULL, 'proto_version', '1', 'publication_names', $3)"
+)
+
 // checkNoneTruncated reads the slot up to a point, and leaves it where the source has stored. It reports whether all of that could be read.
 func (r *session) checkNoneTruncated(ctx context.Context, upTo pglogrepl.LSN) (isWhole bool, _ error) {
 	var statements pgx.Batch
 	var messages [][]byte
-	statements.Queue("SELECT set_config('client_encoding', $1, true)", r.charset) // so that no row need be converted
+	statements.Queue(useEncoding, r.charset) // so that no row need be converted
 	statements.Queue("SELECT pg_replication_slot_advance($1, $2::text::pg_lsn)", r.slot, r.state.Confirmed.String())
-	statements.Queue(`SELECT ARRAY(SELECT data FROM pg_logical_slot_peek_binary_changes($1, $2::text::pg_lsn, NULL, 'proto_version', '1', 'publication_names', $3)
-		WHERE get_byte(data, 0) = ascii('T'))`, r.slot, upTo.String(), r.Name).QueryRow(func(row pgx.Row) error { return row.Scan(&messages) })
+	statements.Queue("SELECT ARRAY(SELECT data FROM "+slotChanges+" WHERE get_byte(data, 0) = ascii('T'))", r.slot, upTo.String(), r.Name).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&messages) })
 	err := r.conn.SendBatch(ctx, &statements).Close()
 	// The publication was missing for a while, or the changes would pass temp_file_limit.
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && (failure.Code == "42704" || failure.Code == "53400") {

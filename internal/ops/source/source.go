@@ -134,6 +134,7 @@ type session struct {
 	lastCompared string
 	// found has, during a copy, the spaces that had a record of each id when that began.
 	found map[key][]string
+	swaps swaps
 	// When each chore was last done.
 	beaten, measured, checked, mapped, released, resumed, asked, trimmed time.Time
 }
@@ -252,7 +253,7 @@ func (r *session) follow(ctx context.Context) error {
 	chunks, news := make(chan chunk, 2*batchRows), make(chan news, roundRecords)
 	group, ctx := errgroup.WithContext(ctx)
 	from, feed, writer := r.state.Place, r.feedRequest(), r.state.Writer
-	r.stream.tables, r.stream.copied = r.tables, r.state.Copied
+	r.stream.tables, r.stream.sums, r.stream.copied = r.tables, r.tables.sums(), r.state.Copied
 	r.stream.confirm(r.state.Confirmed)
 	group.Go(func() error { return r.stream.read(ctx, from, chunks) })
 	group.Go(func() error { return readFeed(ctx, r.Client, feed, writer, r.tables, news) })

@@ -91,6 +91,8 @@ type state struct {
 	NewSums []string `json:"newSums,omitempty"`
 	// Columns has, by path, the column of each field, since any may become a sum.
 	Columns map[string]columnID `json:"columns,omitempty"`
+	// Twins has those that any row has had, until their columns have gone.
+	Twins []twin `json:"twins,omitempty"`
 	// Marks has, by collection, how each table stood at that copy.
 	Marks map[string]mark `json:"marks,omitempty"`
 	// WrittenBack has the collections that were written back at that copy.

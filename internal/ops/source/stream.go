@@ -42,6 +42,7 @@ type event struct {
 	action action
 	id     string
 	row    []cell // if it is stored
+	twins  []twin
 	// formerID is set if the row has had another key until now.
 	formerID string
 	// transaction is the same for the events that should make one edit.
@@ -87,6 +88,9 @@ type stream struct {
 	room *semaphore.Weighted
 	// layouts has, for each table, where each column that is used stands in the stream's rows.
 	layouts map[uint32][]int
+	// pairings has, for each table, the twins that the sums may have.
+	pairings map[uint32][]pairing
+	sums     []string
 }
 
 func connectStream(ctx context.Context, s *Source, db *store) (*stream, error) {
@@ -100,7 +104,10 @@ func connectStream(ctx context.Context, s *Source, db *store) (*stream, error) {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == "42501" {
 		return nil, refuse("%v. Run ALTER ROLE %s REPLICATION", failure, pgx.Identifier{config.User}.Sanitize())
 	}
-	return &stream{conn: conn, name: s.Name, slot: db.slot, charset: db.charset.ofRows(), room: semaphore.NewWeighted(roomBytes), layouts: map[uint32][]int{}}, err
+	return &stream{
+		conn: conn, name: s.Name, slot: db.slot, charset: db.charset.ofRows(), room: semaphore.NewWeighted(roomBytes),
+		layouts: map[uint32][]int{}, pairings: map[uint32][]pairing{},
+	}, err
 }
 
 func (s *stream) close() { _ = s.conn.Close(context.Background()) } // the slot has all that matters
@@ -270,13 +277,12 @@ func (s *stream) layOut(m *pglogrepl.RelationMessage) error {
 	if t == nil {
 		return nil
 	}
-	layout := slices.Repeat([]int{-1}, len(t.used))
-	for at, c := range m.Columns {
-		c.Name, _ = s.charset.decode([]byte(c.Name)) // if it cannot be read, it is the name of none that is used
-		if i := slices.Index(t.used, t.column(c.Name)); i >= 0 && t.used[i].oid == c.DataType {
+	layout, names := slices.Repeat([]int{-1}, len(t.used)), s.namesIn(m)
+	for at, name := range names {
+		if i := slices.Index(t.used, t.column(name)); i >= 0 && t.used[i].oid == m.Columns[at].DataType {
 			layout[i] = at
-		} else if t.fieldFor(c.Name) != nil {
-			return fmt.Errorf("%s of %s: %w", c.Name, t.name, errColumnsChanged)
+		} else if t.fieldFor(name) != nil {
+			return fmt.Errorf("%s of %s: %w", name, t.name, errColumnsChanged)
 		}
 	}
 	for i, c := range t.used {
@@ -285,8 +291,17 @@ func (s *stream) layOut(m *pglogrepl.RelationMessage) error {
 			return fmt.Errorf("%s of %s: %w", c.name, t.name, errColumnsChanged)
 		}
 	}
-	s.layouts[t.oid] = layout
+	s.layouts[t.oid], s.pairings[t.oid] = layout, t.pairings(names, s.sums)
 	return nil
+}
+
+// namesIn returns those of a table's columns. One that cannot be read is the name of none that is used.
+func (s *stream) namesIn(m *pglogrepl.RelationMessage) []string {
+	names := make([]string, len(m.Columns))
+	for i, c := range m.Columns {
+		names[i], _ = s.charset.decode([]byte(c.Name))
+	}
+	return names
 }
 
 // eventOf returns nil for a table that is not followed. The row before may have only its key, and is nil if that has not changed.
@@ -313,7 +328,7 @@ func (s *stream) eventOf(relation uint32, before, after *pglogrepl.TupleData) (*
 	} else if after == nil {
 		return &event{table: t, action: removed, id: t.idIn(cells(before))}, nil
 	}
-	e := &event{table: t, action: stored, row: cells(after)}
+	e := &event{table: t, action: stored, row: cells(after), twins: twinsIn(after, s.pairings[relation])}
 	if before == nil {
 		e.id = t.idIn(e.row)
 		return e, nil
