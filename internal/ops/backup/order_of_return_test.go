@@ -19,6 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -203,6 +204,18 @@ func TestWorkInASpaceThatItsJobHasYetToReachIsHeld(t *testing.T) {
 	f.backup = f.backUp()
 	f.mustDo("office1", south, fields{"inspector": "cy"})
 	f.mustDo("cy", "", fields{"notes": "done"})
+	f.endsAlike(nil, "cy office1")
+}
+
+func TestAChildOfAJobThatHasYetToReachItsSpaceIsHeld(t *testing.T) {
+	t.Parallel()
+	f := newFirm(t, map[string]string{"cy": south}, "office1", "cy")
+	f.mustDo("office1", south, fields{"inspector": "cy"})
+	cy := f.tabletOf("cy")
+	f.sync(cy)
+	must.Get(cy.Space(south).Edit(lens.NamedOp{Op: "create", Collection: "inspections.photos", ID: "p", Parent: "job", Set: fields{"url": "leak"}}))
+	must.Get(cy.Space(south).Update("inspections.photos", "p", fields{"caption": "Leak"}))
+	f.sync(cy)
 	f.endsAlike(nil, "cy office1")
 }
 

@@ -92,10 +92,11 @@ func (w *work) mayAwaitItsMove() bool {
 	return ok && w.restsOnLostHistory() && w.mayHoldMoves() && !seat.PastOf(w.tx.View, anchor).MayHaveLeft(w.run.Space, 0)
 }
 
-// awaitsUndoneMove turns the rejection of an edit that another space has turned away into a hold, if its record may yet move here.
+// awaitsUndoneMove turns the rejection of an edit into a hold, if a record of it is in a space that is closed to it, and may yet move here.
+// Either that space has turned the edit away, or it has never left this one, since its first record is here, as a new child is.
 func (w *work) awaitsUndoneMove(e *edit, problem *lens.Error) *lens.Error {
 	visit := w.request.Visit
-	if visit == nil || !visit.IsTurnedAway || len(visit.Erased) > 0 || w.run.Forbidden || !w.restsOnLostHistory() {
+	if visit == nil || visit.Allowed || w.isGuest() || len(visit.Erased) > 0 || w.run.Forbidden || !w.restsOnLostHistory() || !w.mayHoldMoves() {
 		return problem
 	}
 	var absent lens.Key
