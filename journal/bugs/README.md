@@ -1977,3 +1977,8 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A record's new space misjudged who had held it](new-space-misjudges-who-has-held-a-record.md)
 - [After an unsafe recovery, a device heard `applied` for an edit that had been rejected](rejected-edit-is-answered-applied-after-a-torn-restore.md)
 - [The retry of a held edit was rejected as `parted`, although the edit had been applied](retry-of-a-released-edit-is-rejected-as-parted.md)
+- [After a restore, a child of a job whose move has yet to return is rejected](child-of-a-job-whose-move-is-lost-is-rejected.md)
+- [Long days of a utility's work end with edits that a restore has held](long-days-end-with-held-edits.md)
+- [The source deletes a row that a filter hides because of another row](source-deletes-a-row-that-another-row-has-hidden.md)
+- [A sum's column that is swapped for a copy sets the field's additions aside](swapped-sum-column-sets-aside-additions.md)
+- [An upsert drops some changes to the cell of a field that has a formula](upsert-drops-cells-of-a-formulas-field.md)

@@ -47,10 +47,11 @@ func (r *run) judgeAbsence(ctx context.Context, it *item) error {
 	return err
 }
 
-// isWritten reports whether an import has given a value to a slot of a record or an item, at any version.
+// isWritten reports whether anybody has given a value to a slot of a record or an item, at any version. It cannot ask that of imports
+// alone, since a move or a trimmed log leaves only the last write.
 func (r *run) isWritten(ctx context.Context, space string, key recordID, slot *lens.Slot) (isWritten bool, err error) {
 	err = r.eachEvent(ctx, space, key, func(event *model.Event) {
-		if table := r.tableOf(event); table != nil && event.Written.ID == key.id && isByImport(event) {
+		if table := r.tableOf(event); table != nil && event.Written.ID == key.id {
 			isWritten = isWritten || slices.ContainsFunc(table.Fields, func(f schema.Field) bool {
 				return valueAt(event.Written.Set, f.Path) != nil && r.t.Slot(f.Slot).Sets(slot)
 			})

@@ -45,11 +45,14 @@ func (r *run) seekAbsent(ctx context.Context, space *spaceState, it *item, taken
 		it.err = overtaken{errors.New("its record has come into the collection while the import ran: run that again")}
 		return nil
 	}
+	whole := *it.row
+	whole.values = maps.Clone(whole.values) // judgeAbsence leaves out the empty cells of formulas, of which only a record can tell
 	if err := r.judgeAbsence(ctx, it); err != nil || it.err != nil {
 		return err
 	}
 	hasChanged := it.baseOfRecord() != nil && !it.row.agrees(it.baseOfRecord())
 	if restored := *it; deleted != nil {
+		restored.row = &whole
 		if restored.record, err = it.row.shape.read(it.row.id, withoutID(deleted)); err != nil {
 			return err
 		} else if hasChanged, err = r.hasChanged(ctx, space, restored, taken); err != nil && (r.Upsert || !errors.Is(err, errNoBases)) {

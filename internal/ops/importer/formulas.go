@@ -12,7 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// followsFormula reports whether a field has a formula, and no import has written it.
+// followsFormula reports whether a field has a formula, and nobody has written it.
 func (p *plan) followsFormula(stored *node, f *field) bool {
 	if !f.isComputed() {
 		return false

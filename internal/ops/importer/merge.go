@@ -92,7 +92,7 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 	}
 	// Where no import has written, a row's value is a change even if it is the default.
 	isUnsaid := base != nil && m.it.isUnsaid(given, path)
-	isNew := base == nil || isUnsaid && m.it.unsaid[given.key()].Sure && !f.isComputed()
+	isNew := base == nil || isUnsaid && m.it.unsaid[given.key()].Sure && !f.readsOthers
 	isUnchanged := f.has(was, v) && (!isNew || v == nil || isStored || f.list != nil)
 	if v == nil && !given.nulls[path] && !isStored { // an empty cell is the same whatever the default has become
 		isUnchanged = isUnchanged || isUnsaid || f.wasDefault(was) && !same(f.Type, was, have)
@@ -103,7 +103,7 @@ func (m merger) field(path string, merged, given, base, stored *node) {
 	isSaid := needsNoWrite && isNews && given.canSay(path)
 	if isSaid && followsFormula && !isUnchanged {
 		m.pin(stored, path)
-	} else if isSaid && !followsFormula {
+	} else if isSaid && (!followsFormula || !f.readsOthers) {
 		merged.said[path], m.hasNews = f.wanted(was, v, nil), m.hasNews || !isUnchanged
 	}
 	switch {

@@ -42,7 +42,7 @@ func (p *plan) pin(stored *node, path string) {
 }
 
 // pinUnsaid writes the cells of a row that its record shows by a default. The record so stays its own base.
-// A cell that a formula gives is left to that, until [plan.toPin] finds that its value would change.
+// A cell that a formula gives is only said. It is left to the formula until [plan.toPin] finds that its value would change.
 //
 // If an earlier release has written the base, the cell may be nothing new, and a write would conflict with offline work.
 // It counts as unchanged while that release's cells last, so it is only said, and only by a row that may replace those.
@@ -51,7 +51,9 @@ func (p *plan) pinUnsaid(row, stored *node) {
 	for _, path := range unsaid.Paths {
 		v, f := row.values[path], row.fields[path]
 		switch {
-		case v == nil || !row.canSay(path) || f.isComputed() || !f.has(stored.values[path], v):
+		case v == nil || !row.canSay(path) || f.readsOthers || !f.has(stored.values[path], v):
+		case unsaid.Sure && f.isComputed():
+			cells[path] = stored.values[path]
 		case unsaid.Sure:
 			p.pin(stored, path)
 			p.repeats++

@@ -49,6 +49,9 @@ type field struct {
 	list *schema.Table
 	// reads has the slots that its formulas read.
 	reads map[schema.Slot]bool
+	// readsOthers says that any of those is in another record. A cell that such a formula gives is not said, since it must be written
+	// if another row changes that record.
+	readsOthers bool
 }
 
 func newShape(name string) *shape {
@@ -92,6 +95,7 @@ func (s *shape) add(t *lens.Translator, version *schema.Version, table *schema.T
 		}
 		if s.fields[f.Path].isComputed() {
 			s.computed = append(s.computed, f.Path)
+			s.fields[f.Path].readsOthers = slices.ContainsFunc(slot.Field(), func(form *lens.Slot) bool { _, isLocal := t.Sources(form); return !isLocal })
 		}
 	}
 	for _, list := range version.ListsOf(table) {

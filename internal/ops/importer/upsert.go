@@ -115,6 +115,9 @@ func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 		}
 	case given == nil && !row.nulls[path] && (p.it.isUnsaid(stored, path) || p.followsFormula(stored, f)):
 		row.leaveOutEmpty(path) // as for a new record
+		if hasBase && base != nil && !p.it.isUnsaid(stored, path) && row.canSay(path) {
+			p.say(stored, map[string]any{path: nil})
+		}
 	case f.list != nil && !showsFirst(f.list): // an update replaces such a list only if it says what it replaces
 		whole := *op
 		whole.Parent, whole.Position, whole.Set, whole.Base = "", "", map[string]any{path: f.wanted(base, given, nil)}, map[string]any{path: base}
