@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -147,6 +148,52 @@ func TestAReferenceThatSheCopiedWhileSheHeldItsJobGetsItsFile(t *testing.T) {
 			reader, _ := y.user("reader", crewB)
 			y.hasFile(reader.Space(crewB), y.drawing, y.content)
 		})
+	}
+}
+
+func TestAMoveNeitherEndsADoubtNorKeepsAnHonestFile(t *testing.T) {
+	const north, south = "north:upper", "north:lower"
+	writes := map[string]func(*yard) (isHonest bool){
+		"a kept reference": func(y *yard) bool {
+			y.reassign()
+			y.syncsOnce(y.ana)
+			return false
+		},
+		"a copy from a job that then leaves her": func(y *yard) bool { return true },
+		"a new photo": func(y *yard) bool {
+			y.content = photo(2, 5000)
+			y.drawing = must.Get(y.ana.AddFile(bytes.NewReader(y.content), "image/jpeg"))
+			return true
+		},
+	}
+	for what, prepare := range writes {
+		for _, isLate := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, late: %v", what, isLate), func(t *testing.T) {
+				y := newYard(t)
+				office, all := y.user("dispatcher", crewA, north, south)
+				must.Get(all.Create(jobs, "second", fields{"tech": "ana"}))
+				y.syncsOnce(office)
+				y.syncsOnce(y.ana)
+				isHonest := prepare(y)
+				must.Get(y.hers.Update(jobs, "second", fields{"recall": y.drawing}))
+				if y.reassign(); !isLate {
+					y.deliver(y.ana)
+				}
+				for _, way := range [][2]string{{crewA, north}, {north, south}} {
+					must.Get(office.Space(way[0]).QueueMove(jobs, "second", way[1], nil))
+					y.syncsOnce(office)
+					y.deliver(y.ana)
+				}
+				y.finds(office, "second", south, fields{"recall": y.drawing})
+				c, _ := y.open(y.configFor(auth.Grant{Subject: "ana", WritePart: []string{south}}, client.NewMemory(), south))
+				s := c.Space(south)
+				if y.sync(c); isHonest {
+					y.hasFile(s, y.drawing, y.content)
+				} else if _, err := s.OpenFile(y.ctx, y.drawing); !errors.Is(err, client.ErrNotArrived) {
+					t.Errorf("her fetch gives %v", err)
+				}
+			})
+		}
 	}
 }
 

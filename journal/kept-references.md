@@ -40,7 +40,7 @@ In a space with scopes, each reference that an edit adds costs one or two reads 
 ## What is left
 
 - A changed app can claim an older cursor, and so fetch what its user could have fetched then. No server can tell that from the honest copy.
-- Doubts do not follow a record to another space, and an edit that follows its record is not doubted. Her device uploads to the space to which it sent the edit, so the proof would be made there, and that space may collect the file before anybody asks. A doubt that could never end would withhold honest photos, which we judged the worse. The design to try is to have the chore that copies a file copy its proofs too.
+- Doubts did not follow a record to another space, since her device proves the file in the space to which it sent the edit. That has [since been mended](bugs/kept-reference-fetches-its-file-through-a-move.md).
 - The SDK of 0.4 gives no cursor, so its copy to another space still fails, and says so.
 
 **Review.** A model that had not written this tried it on real nodes, with the SDKs of 0.4 and 0.5. Photos and copied references arrived after a reassignment, a move, a rolling upgrade of three nodes and a change of user on a shared tablet, as did a duplicate of 9 MB and photos after a restore.

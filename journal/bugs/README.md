@@ -1982,3 +1982,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The source deletes a row that a filter hides because of another row](source-deletes-a-row-that-another-row-has-hidden.md)
 - [A sum's column that is swapped for a copy sets the field's additions aside](swapped-sum-column-sets-aside-additions.md)
 - [An upsert drops some changes to the cell of a field that has a formula](upsert-drops-cells-of-a-formulas-field.md)
+- [A kept reference fetched its file through a record that moved](kept-reference-fetches-its-file-through-a-move.md)

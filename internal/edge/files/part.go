@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // OpenFor is [Service.Open] for a token that may follow the space. One with a part gets only the files of records that it may read,
@@ -20,15 +21,33 @@ func (s *Service) OpenFor(ctx context.Context, grant *auth.Grant, account *budge
 	if err != nil || !s.isBound(grant, name) {
 		return content, size, err
 	}
-	answer, err := s.mayFetch(ctx, grant, account, question{name, hash}, seen)
-	for i := 0; err == nil && i < len(answer.Provers); i++ {
-		_, err = call(ctx, s, name, proofMethod, proof{name, hash, answer.Provers[i]})
+	may, hasNewProofs, err := s.fetchAndProve(ctx, grant, account, question{name, hash}, seen)
+	if !may && hasNewProofs {
+		may, _, err = s.fetchAndProve(ctx, grant, account, question{name, hash}, seen)
 	}
-	if err != nil || !answer.May {
+	if !may {
 		_ = content.Close() // it has not been read
 		return nil, 0, cmp.Or(err, notArrived())
 	}
 	return content, size, nil
+}
+
+// fetchAndProve reports whether a token may fetch a file, and has its space note the proofs that it or other spaces have found.
+func (s *Service) fetchAndProve(ctx context.Context, grant *auth.Grant, account *budget.Account, q question, seen lens.Cursor) (may, hasNewProofs bool, _ error) {
+	answer, failure := s.mayFetch(ctx, grant, account, q, seen)
+	for i := 0; !answer.May && i < len(answer.Foreign); i++ {
+		d := &answer.Foreign[i]
+		source, err := s.ask(ctx, &query.FileQuestion{Space: d.Via, Hash: q.Hash, Payer: account.Subject(), Claims: value.Null, Doubt: d})
+		if failure = cmp.Or(failure, err); source.May {
+			answer.Provers = append(answer.Provers, d.Subject)
+		}
+	}
+	for _, prover := range answer.Provers {
+		if _, err := call(ctx, s, q.Space, proofMethod, proof{q.Space, q.Hash, prover}); err != nil {
+			return false, false, err
+		}
+	}
+	return answer.May, len(answer.Provers) > 0, failure
 }
 
 // isBound reports whether a token gets only the files of its part.
@@ -37,12 +56,16 @@ func (s *Service) isBound(grant *auth.Grant, name string) bool {
 }
 
 func (s *Service) mayFetch(ctx context.Context, grant *auth.Grant, account *budget.Account, q question, seen lens.Cursor) (query.FileAnswer, error) {
+	return s.ask(ctx, &query.FileQuestion{Space: q.Space, Hash: q.Hash, Subject: grant.Subject, Payer: account.Subject(), Claims: grant.Claims, Seen: seen})
+}
+
+func (s *Service) ask(ctx context.Context, q *query.FileQuestion) (query.FileAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
 	if err := s.CheckScopes(ctx); err != nil {
 		return query.FileAnswer{}, err
 	}
-	return s.Shards.MayFetch(ctx, &query.FileQuestion{Space: q.Space, Hash: q.Hash, Subject: grant.Subject, Payer: account.Subject(), Claims: grant.Claims, Seen: seen})
+	return s.Shards.MayFetch(ctx, q)
 }
 
 // A proof says that a subject could fetch a file: see [rows.Doubt].

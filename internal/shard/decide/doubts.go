@@ -12,13 +12,12 @@ import (
 )
 
 // noteFiles comes just before an edit is applied. It doubts the references that a token with a part brings into records: see [files.Doubt].
-// An edit that has followed its record from another space is not doubted, since its device uploads to that space, and can prove nothing here.
 func (w *work) noteFiles(e *edit, effects []lens.Effect) {
 	if w.book.Scopes == nil {
 		return
 	}
 	guard := w.guarding.guard
-	if guard != nil && w.sentTo() == w.tx.Name() {
+	if guard != nil {
 		for step := range lens.Steps(w.edit.Ops, effects, w.stamp) {
 			for _, hash := range guard.FilesOf(step) {
 				w.doubtFile(e, guard, step, hash)
@@ -35,7 +34,8 @@ func (w *work) noteFiles(e *edit, effects []lens.Effect) {
 // doubtFile doubts one file of a step, unless that has only kept it or carried it from a record which is beyond doubt.
 func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash string) {
 	w.reply.Work += budget.Ops(1)
-	if row := files.Read(w.tx.View, hash); row.Generation == 0 || row.WasSentBy(w.request.Subject) || files.IsProved(w.tx.View, hash, w.request.Subject) {
+	row, isBrought := files.Read(w.tx.View, hash), w.isGuest() && strings.Contains(e.body, hash) // the space is about to expect such a file
+	if row.Generation == 0 && !isBrought || row.WasSentBy(w.request.Subject) || files.IsProved(w.tx.View, hash, w.request.Subject) {
 		return
 	} else if w.config.MayDoubtFiles != nil && !w.config.MayDoubtFiles() || w.wasHeldBeforeProofs() {
 		return
@@ -46,6 +46,11 @@ func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash stri
 	mayBeTyped := step.Op != nil && len(step.Op.Writes) > 0 || strings.Contains(e.body, hash)
 	if (mayBeTyped || len(isDoubted) > 0) && !slices.ContainsFunc(sources, isKnown) {
 		doubt := files.Doubt{Record: step.Key, Subject: w.request.Subject, Seen: w.edit.Ops[0].Seen.Cursor}
+		if w.sentTo() != w.tx.Name() {
+			doubt.Source = files.Source{Via: w.sentTo(), HoldsVia: guard.HasHadArrivals, MayLapse: slices.Contains(schema.HashesOfRefs(e.body), hash)}
+			doubt.Put(w.tx, hash, "")
+			return
+		}
 		if doubt.Seen.Epoch == w.tx.Epoch() { // or her claims would count for a time that is yet to come
 			doubt.Seen.Position = min(doubt.Seen.Position, w.stamp.Position-1)
 		}

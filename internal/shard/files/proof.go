@@ -19,7 +19,7 @@ import (
 // The rows for that, which go with the file's own.
 const (
 	claimsRow = "2c" // a hash, a subject who has yet to prove it -> the claims of her last doubted edit
-	doubtRow  = "2d" // a hash, a record, a subject -> a cursor
+	doubtRow  = "2d" // a hash, a record, a subject -> a cursor, and any [Source]
 	proofRow  = "2p" // a hash, a subject -> nothing
 )
 
@@ -28,19 +28,53 @@ type Doubt struct {
 	Record  lens.Key
 	Subject string
 	Seen    lens.Cursor
+	Source
+}
+
+// A Source is the space to which a doubted edit was sent, if that is another. Its device proves the file there, and its cursor is of there.
+type Source struct {
+	Via string
+	// HoldsVia says that its token could fetch all of that space's files.
+	HoldsVia bool
+	// MayLapse says that the space had a row for the file. Once that has been collected, any proof has gone with it.
+	MayLapse bool
+}
+
+// Append appends the doubt's bytes.
+func (d *Doubt) Append(b []byte) []byte {
+	return d.appendValue(wire.AppendString(wire.AppendKey(b, d.Record), d.Subject))
+}
+
+func (d *Doubt) appendValue(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(b, d.Seen.Epoch), d.Seen.Position)
+	return wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Via), d.HoldsVia), d.MayLapse)
+}
+
+// Read reads those.
+func (d *Doubt) Read(r *wire.Reader) {
+	*d = Doubt{Record: wire.ReadKey(r), Subject: r.Text(), Seen: lens.Cursor{Epoch: r.Uint(), Position: r.Uint()}}
+	if r.More() {
+		d.Source = Source{r.Text(), r.Bool(), r.Bool()}
+	}
+}
+
+// IsOver reports whether the space to which its edit was sent has proof of the file, or can have none.
+func (d *Doubt) IsOver(v *space.View, hash string) bool {
+	f := Read(v, hash)
+	return IsProved(v, hash, d.Subject) || f.WasSentBy(d.Subject) || d.HoldsVia && (f.Stored || f.IsWanted()) || d.MayLapse && f.Generation == 0
 }
 
 func (d *Doubt) row(hash string) string {
 	return wire.Freeze(wire.AppendString(wire.AppendKey([]byte(doubtRow+hash), d.Record), d.Subject))
 }
 
-// Put stores the doubt, unless there is one already, whose cursor is the earlier.
+// Put stores the doubt, unless there is one already, whose cursor is the earlier. claims are empty unless its edit has been sent and applied here.
 func (d *Doubt) Put(tx *lead.Tx, hash string, claims value.Raw) {
-	if d.Claims(tx.View, hash) != claims {
+	if claims != "" && d.Claims(tx.View, hash) != claims {
 		tx.Put(Rows, claimsRow+hash+d.Subject, string(claims))
 	}
 	if _, isKnown := tx.Get(Rows, d.row(hash)); !isKnown {
-		tx.Put(Rows, d.row(hash), wire.Freeze(wire.AppendUint(wire.AppendUint(nil, d.Seen.Epoch), d.Seen.Position)))
+		tx.Put(Rows, d.row(hash), wire.Freeze(d.appendValue(nil)))
 	}
 }
 
@@ -62,8 +96,8 @@ func ReadDoubts(v *space.View, hash string, records ...lens.Key) (all Doubts) {
 	}
 	for _, prefix := range prefixes[min(len(records), 1):] {
 		for row, stored := range v.Rows(Rows, prefix, "") {
-			key, value := wire.NewReader(strings.Clone(row[len(doubtRow+hash):])), wire.NewReader(stored)
-			d := Doubt{wire.ReadKey(&key), key.Text(), lens.Cursor{Epoch: value.Uint(), Position: value.Uint()}}
+			var d Doubt
+			d.Read(new(wire.NewReader(row[len(doubtRow+hash):] + stored)))
 			all, isVouchedFor[d.Record] = append(all, d), isVouchedFor[d.Record] || IsProved(v, hash, d.Subject)
 		}
 	}

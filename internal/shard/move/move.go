@@ -223,17 +223,20 @@ func MayHave(v *space.View, a lens.Address) bool {
 // arrive puts a parcel's seats here, past the position at which they were frozen. It returns the first position that they take.
 func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	first = max(tx.Head(), parcel.Number) + 1
-	isFree := make([]bool, len(parcel.Travellers)) // all is read before the log grows, since a read indexes what it has gained
+	isFree, hasArrived := make([]bool, len(parcel.Travellers)), map[lens.Key]bool{} // all is read before the log grows, since a read indexes what it has gained
 	unborn := parcel.unbornNamesakes()
 	for i, t := range parcel.Travellers {
 		isFree[i] = !unborn[t.Address] && mayTake(tx.View, t.Address, unborn)
+		hasArrived[t.Key] = hasArrived[t.Key] || isFree[i] && t.Record.Exists()
 	}
 	hasRecords := parcel.HasRecords() // otherwise the seats have come for creates, which take their ids only if they are applied
 	if mover := ""; hasRecords {
 		if parcel.Metered {
 			mover = parcel.Subject
 		}
-		files.Expect(tx, parcel.From, mover, parcel.Files())
+		mentions := parcel.Files()
+		files.Expect(tx, parcel.From, mover, mentions)
+		parcel.bringDoubts(tx, mentions, hasArrived)
 		files.Expect(tx, parcel.From, mover, files.InCatalog(tx.Translator().Catalog()))
 	}
 	for _, parent := range parcel.Staying { // a link holds only an id, so the space notes whose that was

@@ -26,6 +26,7 @@ type Parcel struct {
 	// Entities are puts of those to which the travellers refer, and of the entries of their lists.
 	Entities []lens.Effect
 	uses     []entityUse
+	doubts   []fileDoubt
 	// Edit is empty unless the move stands or falls with an edit. It is then the request that the destination is to decide.
 	Edit []byte
 	// Bytes is about how large it is.
@@ -92,6 +93,7 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 		family.leave(a.Key, t.Record)
 		t.ledger, t.Receipts = v.Facts().Resolver.Pack(a.Table, t.Record), slices.Collect(seat.Receipts(v, a))
 		scratch = t.append(scratch[:0])
+		p.addDoubts(v, &t, scratch)
 		if p.Travellers, p.Bytes = append(p.Travellers, t), p.Bytes+len(scratch); p.Bytes > most {
 			return false
 		}
@@ -133,7 +135,9 @@ func (p *Parcel) Encode() []byte {
 	b = wire.AppendList(wire.AppendList(b, p.Travellers, (*Traveller).append), p.Staying, wire.AppendAddress)
 	b = wire.AppendString(wire.AppendUint(b, entitiesTag), wire.Freeze(wire.AppendList(nil, p.Entities, wire.AppendEffect)))
 	b = wire.AppendString(wire.AppendUint(b, usesTag), wire.Freeze(wire.AppendList(nil, p.uses, (*entityUse).append)))
-	b = p.appendEdit(b)
+	if b = p.appendEdit(b); len(p.doubts) > 0 {
+		b = wire.AppendString(wire.AppendUint(b, doubtsTag), wire.Freeze(wire.AppendList(nil, p.doubts, (*fileDoubt).append)))
+	}
 	var times []byte
 	for receipt := range p.receipts {
 		times = receipt.Made.Append(times)
@@ -163,7 +167,7 @@ func (p *Parcel) receipts(yield func(*seat.Receipt) bool) {
 }
 
 // The tags of a parcel's later fields.
-const entitiesTag, usesTag, timesTag, editTag = 1, 2, 3, 4
+const entitiesTag, usesTag, timesTag, editTag, doubtsTag = 1, 2, 3, 4, 5
 
 // DecodeParcel keeps the bytes. [Accept] changes a parcel's records, so work that may run again decodes it each time.
 func DecodeParcel(encoded []byte) (*Parcel, error) {
@@ -174,6 +178,10 @@ func DecodeParcel(encoded []byte) (*Parcel, error) {
 	for r.More() {
 		if tag, field := r.Uint(), wire.NewReader(r.Text()); tag == usesTag {
 			if p.uses = wire.ReadList(&field, (*entityUse).read); field.Done() != nil {
+				r.Fail()
+			}
+		} else if tag == doubtsTag {
+			if p.doubts = wire.ReadList(&field, (*fileDoubt).read); field.Done() != nil {
 				r.Fail()
 			}
 		} else if tag == editTag {

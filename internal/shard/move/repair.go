@@ -53,7 +53,9 @@ func Copies(v *space.View, addresses []lens.Address) *Parcel {
 		v.Decode(departedRows, copyRow+rowOf(a), t.read)
 		t.Erased = t.Erased || s.Erased
 		parcel.Number, parcel.Follows = max(parcel.Number, s.Arrived), parcel.Follows && s.Follows
-		parcel.Travellers, parcel.Bytes = append(parcel.Travellers, t), parcel.Bytes+len(t.append(nil))
+		encoded := t.append(nil)
+		parcel.addDoubts(v, &t, encoded)
+		parcel.Travellers, parcel.Bytes = append(parcel.Travellers, t), parcel.Bytes+len(encoded)
 	}
 	return parcel
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/scope"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -171,8 +170,8 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 		}
 		return s.news(replica, name, after)
 	case queryFile:
-		q := FileQuestion{in.Text(), in.Text(), in.Text(), in.Text(), value.Raw(in.Text()), lens.Cursor{Epoch: in.Uint(), Position: in.Uint()}}
-		if in.End() != nil || q.Claims.Check() != nil {
+		var q FileQuestion
+		if q.read(&in); in.End() != nil || q.Claims.Check() != nil {
 			return nil, wire.ErrMalformed
 		}
 		return s.searchPart(replica, &q)
