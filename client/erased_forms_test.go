@@ -20,6 +20,23 @@ func (c *crew) erasesAnother() {
 	c.erases(jobs, "other")
 }
 
+func TestAFormBringsBackNoItemAfterARejectedSaveOfItsList(t *testing.T) {
+	crews(t)("a set", 1, 1, func(c *crew) {
+		shown := c.job()
+		save := func(tags []any, others ...lens.NamedOp) {
+			must.Get(c.hers.Edit(append(others, lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"tags": tags}, Base: shown})...))
+			c.sync(c.ana, c.bo)
+		}
+		save([]any{"b"})
+		c.boMakes(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"tags": []any{}}, Base: c.job()})
+		save([]any{"b", "c"}, lens.NamedOp{Op: "update", Collection: jobs, ID: "none", Set: fields{"notes": "Any"}})
+		save([]any{"b", "c", "d"})
+		c.holds(c.his, jobs, "j", fields{"tags": []any{"c", "d"}})
+		save([]any{"b", "c", "d", "e"})
+		c.holds(c.his, jobs, "j", fields{"tags": []any{"c", "d", "e"}})
+	})
+}
+
 func TestAnOpenFormKnowsItsSavesAfterAnErasure(t *testing.T) {
 	run := crews(t)
 	for name, erase := range map[string]func(*crew){

@@ -18,4 +18,4 @@ An op keeps its address if it creates the record or rests on a pending create. S
 
 **Review.** A model played nine stories with the SDKs of 0.3, 0.4 and 0.5 and with Go, on both servers. The child reaches its job with each. Edits on top of a rejected create, and their retries, leave a namesake alone.
 The fix [ended once a space's history had expired](no-home-is-supplied-in-an-old-space.md), [put a held edit on a namesake](supplied-home-puts-a-held-edit-on-a-namesake.md), and [gave a wrong verdict during an upgrade](node-of-04-rejects-an-edit-that-was-given-a-home.md). Those are mended.
-One case is open: `lab/open/native/child-of-a-rejected-job-follows-its-namesake.mjs`. Its op is the same as that of a child which is meant for the namesake, so only the device could tell them apart, by naming the rejected create in `needs`.
+It also [sent the child of a rejected job after its namesake](child-of-a-rejected-job-follows-its-namesake.md).

@@ -10,8 +10,8 @@
 
 **Test.** `TestAnOpenFormKnowsItsSavesAfterAnErasure` in [erased_forms_test.go](../../client/erased_forms_test.go), and "a rejected save of another field" in [saves-that-did-not-stand.test.js](../../lab/bugs/saves-that-did-not-stand.test.js).
 
-**Cost.** The digests of all kept edits now stay in memory until the app ends, unless their own record is erased. They are never stored. If the rejected save had changed that very field, later saves may rest on it, and the form is judged by what the record shows.
+**Cost.** The digests of all kept edits now stay in memory until the app ends, unless their own record is erased. They are never stored.
 
-**What is open.** That last case can still bring back an item, untold: `lab/open/native/form-brings-back-an-item-after-a-rejected-save-of-its-list.mjs`. A save rests on a rejected one only if that was still on show when it was made. An open form could note this with each of its saves, in both clients. That has not been tried.
+A rejected save that had changed that very field [needed another fix](form-brings-back-an-item-after-a-rejected-save-of-its-list.md).
 
 **Review.** A model saw the SDK's test fail without the fix. The law of saves held for 300 new seeds in each client.

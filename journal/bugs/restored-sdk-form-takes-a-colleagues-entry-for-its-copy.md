@@ -12,4 +12,4 @@
 
 **Cost.** None. The SDK is 14 bytes smaller, since it now shares two pieces of code.
 
-**Review.** A model that had not written this found that the fix has a cost. It goes by who last wrote an entry's parent, and not by who made the entry. So if a program updates the form's copy and repeats its parent, or moves it away and back, the form writes to the original, and in the first case nobody is told. The SDK just before the fix gets the first case right, and release 0.4 does not. Like the bug that was fixed, it takes an original that has moved between records. It is open, with [a script](../../lab/open/native/restored-sdk-form-misses-a-copy-whose-parent-a-program-repeated.mjs). To ask who created the entry might end both, and was not tried.
+**Review.** A model that had not written this found that the fix has a cost. It goes by who last wrote an entry's parent, and not by who made the entry. So if a program updates the form's copy and repeats its parent, or moves it away and back, the form writes to the original, and in the first case nobody is told. The SDK just before the fix gets the first case right, and release 0.4 does not. Like the bug that was fixed, it takes an original that has moved between records. [A later fix](restored-sdk-form-misses-a-copy-that-has-changed.md) mends that.

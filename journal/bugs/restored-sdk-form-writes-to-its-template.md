@@ -13,4 +13,4 @@ Go derives a copy's id from the original's. That was not taken over, since it wo
 
 **Cost.** About 200 bytes of the SDK. If the original has itself been moved between records, or has left the device, and a colleague has also changed or removed the copy, a restored form still takes the original for its own.
 
-**Review.** A model played 36 stories of an entry that a colleague had moved, on 0.4 and on this code. Six differed, by [one new bug](restored-sdk-form-takes-a-colleagues-entry-for-its-copy.md), which is mended. The test of a second copy fails without its fix. What is left has a script, `lab/open/native/restored-sdk-form-writes-to-an-entry-that-it-had-copied.mjs`.
+**Review.** A model played 36 stories of an entry that a colleague had moved, on 0.4 and on this code. Six differed, by [one new bug](restored-sdk-form-takes-a-colleagues-entry-for-its-copy.md), which is mended. The test of a second copy fails without its fix. [A later fix](restored-sdk-form-misses-a-copy-that-has-changed.md) mends most of what was left.

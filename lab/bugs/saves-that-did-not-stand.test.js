@@ -149,6 +149,27 @@ story("an increment that brings a sum back undoes no save", async () => {
   assert.deepEqual([(await w.get(1, "jobs", "j")).stock, ana.db.rejected], [10, []]);
 });
 
+story("a rejected save of a list brings back no item that has been removed", async () => {
+  const [w, ana] = await sdkDevice();
+  const shown = ana.s.jobs.get("j");
+  const save = async (hours, ...names) => {
+    await ana.s.jobs.update(shown, { hours, visits: names.map((who) => ({ who })) });
+    await ana.sync();
+    return (await w.get(1, "jobs", "j")).visits.map(({ who }) => who);
+  };
+  w.publishRules(1, AT_MOST_A_DAY);
+  await save(1, "Ana");
+  await w.post(1, {
+    op: "delete",
+    collection: "jobs.visits",
+    id: ana.s.jobs.get("j").visits[0].id,
+  });
+  await ana.sync();
+  assert.deepEqual(await save(80, "Ana", "Bo"), []);
+  assert.deepEqual(await save(8, "Ana", "Bo", "Cy"), ["Bo", "Cy"]);
+  assert.deepEqual(await save(8, "Ana", "Bo", "Cy", "Di"), ["Bo", "Cy", "Di"]);
+});
+
 const LOSSES_OF_NOTES = {
   "another job is erased": (w) => w.cli("erase", "record", SPACE, "jobs", "k", "--version", 1),
   async "later edits fill the history"(_, ana) {

@@ -105,7 +105,8 @@ func (f *form) findEarlier(present map[string]any) error {
 
 	for _, field := range f.fields {
 		was, is, now := field.Base.Decode(), field.Value.Decode(), lens.ValueAt(present, field.Path)
-		counted, isWhole := changing(saves, field.Path)
+		counted, rejected, isWhole := changing(saves, field.Path)
+		f.rejected[field.Path] = rejected
 		mine := lastOf(counted, isOwn)
 		last := lastOf(counted, func(s save) bool { return mine == nil || s.From != f.from || s.by == mine.by })
 		var exact value.Raw
@@ -185,7 +186,7 @@ func (f *form) checkUnseen() error {
 		if !f.wouldCountTwice(&field, field.Value.Decode()) {
 			continue
 		}
-		counted, _ := changing(savesFrom(past().saves(), f.from), field.Path)
+		counted, _, _ := changing(savesFrom(past().saves(), f.from), field.Path)
 		if len(counted) > 0 || len(past().forgottenAt(f.version, f.op.ID, field.Path)) > 0 {
 			return f.lacks(field.Path)
 		}

@@ -30,6 +30,8 @@ type FieldNote struct {
 	Start  int      `json:"start,omitempty"`
 	End    int      `json:"end,omitempty"`
 	Middle []uint32 `json:"middle,omitempty"`
+	// After is the Saved of the field's last rejected save. This one was made after the rejection, and so does not rest on that.
+	After uint32 `json:"after,omitempty"`
 }
 
 // maxNotedItems is how many items of one field a note names.
@@ -131,24 +133,32 @@ func savesFrom(all []save, shown uint32) (found []save) {
 	return found
 }
 
-// changing returns the saves that have changed a field, and that stand or are held. They are whole unless they may rest on one
-// that has had no effect. Nothing rests on one that only gave the field the same value again.
-func changing(saves []save, path string) (counted []save, isWhole bool) {
+// changing returns the saves that have changed a field, and that stand or are held, and the Saved of the last that has had no effect.
+// The last of the former is whole unless it may rest on one of the latter. Nothing rests on one that only gave the field the same value
+// again, or that had been rejected by then.
+func changing(saves []save, path string) (counted []save, rejected uint32, isWhole bool) {
 	isMade := map[uint32]bool{} // a retry has the same note
+	for _, s := range saves {
+		if _, ok := s.Fields[path]; ok && s.counts() {
+			counted, isMade[s.Saved] = append(counted, s), true
+		}
+	}
 	var before *FieldNote
 	for _, s := range saves {
 		note, ok := s.Fields[path]
 		if !ok {
 			continue
-		} else if s.by.stands() || s.by.isHeld() {
-			counted, isMade[s.Saved] = append(counted, s), true
+		} else if s.counts() {
+			isWhole = rejected == 0 || rejected == note.After
 		} else if !isMade[s.Saved] && (before == nil || before.Given != note.Given) {
-			isMade[s.Saved] = false
+			rejected = s.Saved
 		}
 		before = &note
 	}
-	return counted, !slices.Contains(slices.Collect(maps.Values(isMade)), false)
+	return counted, rejected, isWhole
 }
+
+func (s save) counts() bool { return s.by.stands() || s.by.isHeld() }
 
 func (e *Edit) wasSeenAt(o lower.Opening) bool {
 	if v := e.Verdict; v != nil && v.At.Position > 0 && v.At.Epoch == o.Cursor.Epoch && v.At.Position <= o.Cursor.Position {

@@ -45,7 +45,9 @@ type form struct {
 	fields     []lens.Saved
 	// earlier has, by path, what earlier saves from the same values have made of a field, or may have.
 	earlier map[string]earlier
-	doubts  []doubt
+	// rejected has, by path, what the last of them that has had no effect had saved.
+	rejected map[string]uint32
+	doubts   []doubt
 }
 
 type earlier struct {
@@ -70,7 +72,7 @@ type doubt struct {
 
 // judge returns an op as a form. Any op but an update with a Base has no fields.
 func (s *Space) judge(version uint32, n lens.NamedOp) (*form, error) {
-	f := &form{Space: s, version: version, shown: s, op: n, judged: n, earlier: map[string]earlier{}}
+	f := &form{Space: s, version: version, shown: s, op: n, judged: n, earlier: map[string]earlier{}, rejected: map[string]uint32{}}
 	if n.Base == nil || n.Op != lens.Update.String() {
 		return f, nil
 	}
@@ -262,7 +264,9 @@ func (f *form) note(e *Edit, made []queued, view *View, ids map[lens.Key][]strin
 	for _, field := range f.fields {
 		if _, wasChanged := f.earlier[field.Path]; wasChanged || field.Value != field.Base {
 			values[field.Path] = field.Value
-			note.Fields[field.Path] = noteField(field.Base.Decode(), field.Value.Decode(), lens.ValueAt(left, field.Path))
+			noted := noteField(field.Base.Decode(), field.Value.Decode(), lens.ValueAt(left, field.Path))
+			noted.After = f.rejected[field.Path]
+			note.Fields[field.Path] = noted
 		}
 	}
 	note.Saved = digestOfForm(&f.op, nextBase(f.op.Base, f.fields, ids))

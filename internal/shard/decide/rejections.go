@@ -20,6 +20,8 @@ type recentRejections struct {
 	ownEnd uint64
 	// edits are those that have been decoded. One that is no longer kept, or is another author's, is nil.
 	edits map[uint64]*resolve.RejectedEdit
+	// taken is the result of [work.takenIDs]. An op that was made before its device heard of a rejection names the create itself.
+	taken map[lens.Key]lens.Stamp
 }
 
 // positions are those of the last maxUnappliedEdits of some rejections, in order.
@@ -116,8 +118,12 @@ func (w *work) rejectedEdit(position uint64) *resolve.RejectedEdit {
 // ownKept returns the edit that is kept at a position, if it is of the request's author and has not been applied since.
 func (w *work) ownKept(position uint64) *Kept {
 	kept := KeptAt(w.tx.View, position)
-	if kept == nil || kept.Reapplied != 0 || kept.Subject != w.request.Subject || kept.Author != w.request.Author {
+	if kept == nil || !w.isOwnUnapplied(kept) {
 		return nil
 	}
 	return kept
+}
+
+func (w *work) isOwnUnapplied(kept *Kept) bool {
+	return kept.Reapplied == 0 && kept.Subject == w.request.Subject && kept.Author == w.request.Author
 }

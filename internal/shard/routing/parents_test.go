@@ -226,3 +226,21 @@ func TestAnEditOnTopOfARejectedCreateLeavesItsNamesakeAlone(t *testing.T) {
 		t.Errorf("the verdicts are %s", verdicts)
 	}
 }
+
+func TestAnEditAfterARejectedCreateLeavesItsNamesakeAlone(t *testing.T) {
+	n, _ := withJobs(t)
+	cy, di := n.tablet("cy", b), n.tablet("di", b)
+	cy.push(cy.edit(create("hers", "")))
+	di.push(di.edit(create("his", "")))
+	own := cy.edit(create("j", ""))
+	n.moveJob("j", a, b)
+	n.moveJob("j", b, c)
+	n.expect(cy.push(own), "id_taken")
+	reading := named("create", "readings", "r", `"job": "j"`)
+	for _, op := range []string{update("j", `"title": "Hers"`), newPhoto("p", "j"), reading} {
+		edit := cy.edit(op)
+		n.expect(cy.push(edit), "record_missing")
+		n.expect(cy.push(edit), "record_missing")
+	}
+	n.expect(di.push(di.edit(reading)), "ok@c")
+}

@@ -1,5 +1,6 @@
 // A form that has copied another record's entries goes on from values that still have their ids.
 
+import { randomUUID } from "node:crypto";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
@@ -41,9 +42,12 @@ const ticked = (step: object) => ({ ...step, result: "fine" });
 const unticked = (step: object) => ({ ...step, result: null });
 
 /** The office gives a step to another job. */
-async function giveTo(url: string, id: string, parent: string) {
-  const ops = [{ op: "update", collection: "jobs.steps", id, parent, set: {} }];
-  const body = JSON.stringify({ version: 1, writer: "office", edits: [{ seq: 1, ops }] });
+const giveTo = (url: string, id: string, parent: string, set = {}) =>
+  officeMakes(url, { op: "update", id, parent, set });
+
+async function officeMakes(url: string, op: object) {
+  const ops = [{ collection: "jobs.steps", ...op }];
+  const body = JSON.stringify({ version: 1, writer: randomUUID(), edits: [{ seq: 1, ops }] });
   const reply = await fetch(`${url}/v1/spaces/${SPACE}/edits`, { method: "POST", body });
   expect(await reply.json()).toMatchObject({ verdicts: [{ status: "applied" }] });
 }
@@ -83,6 +87,26 @@ test("once restored, it takes no colleague's equal entry for a copy of one that 
   await again.db.synced();
   expect(again.jobs.get("k").steps).toEqual([ticked(gas)]);
   expect(again.jobs.get("j").steps).toEqual(bo.jobs.get("j").steps.map(unticked));
+});
+
+test.for([
+  ["removed", (url: string, id: string) => officeMakes(url, { op: "delete", id })],
+  ["saved again with its parent", (url: string, id: string) => giveTo(url, id, "j")],
+  ["changed", (url: string, id: string) => giveTo(url, id, "j", { what: "Gas and water" })],
+] as const)("once restored, it spares a moved original whose copy is %s", async ([, change]) => {
+  const { ana, app, saved, copies } = await withCopies(false);
+  await ana.jobs.create({ id: "k" });
+  await ana.db.synced();
+  await ana.db.close();
+  await giveTo(app.url, saved.steps[0].id, "k");
+  await change(app.url, copies[0].id);
+  const again = await launch(1, app);
+  await again.db.synced();
+  await again.jobs.update(saved, { ...saved, steps: [ticked(saved.steps[0]), saved.steps[1]] });
+  await again.db.synced();
+  expect(again.jobs.get("k").steps).toEqual([saved.steps[0]]);
+  const results = again.jobs.get("j").steps.map(({ result }: { result: unknown }) => result);
+  expect(results).toEqual(["fine", null]);
 });
 
 test("a second copy of one entry does not take the place of the first", async () => {

@@ -167,8 +167,8 @@ export const heldEdits = ({ rows, replica }: SpaceView) =>
 
 /**
  * Finds the saves from some values, and those that have gone on from them, even from one that was rejected. For a path, it returns
- * those that have changed it and that stand or are held, oldest first. They are whole unless they may rest on one that has had no effect.
- * Nothing rests on one that only gave the field the same value again.
+ * those that have changed it and that stand or are held, oldest first. The last of them is whole unless it may rest on one that has had
+ * no effect. Nothing rests on one that only gave the field the same value again, or that had been rejected by then.
  */
 export function savesFrom(edits: NotedEdit[], shown: string) {
   let [saves, names] = [[] as NotedEdit[], new Set([shown])];
@@ -189,9 +189,13 @@ export function savesFrom(edits: NotedEdit[], shown: string) {
     const all = byPath.get(path) ?? [];
     const counted = all.filter(({ stands, isHeld }) => stands || isHeld);
     const made = new Set(counted.map(({ note }) => note.saved)); // a retry has the same note
-    const isWhole = all.every(
-      ({ note, field }, i) => made.has(note.saved) || field.given === all[i - 1]?.field.given,
-    );
-    return { all, counted, isWhole };
+    let rejected: string | undefined;
+    let isWhole = true;
+    all.forEach(({ note, field, stands, isHeld }, i) => {
+      if (stands || isHeld) isWhole = !rejected || rejected === field.after;
+      else if (!made.has(note.saved) && field.given !== all[i - 1]?.field.given)
+        rejected = note.saved;
+    });
+    return { all, counted, isWhole, rejected };
   };
 }

@@ -1,0 +1,15 @@
+# A form brought back a removed item after a rejected save of the same list
+
+**Who found it.** A model's test of [an earlier fix](form-forgets-its-saves-after-a-rejected-one.md).
+
+**How it showed.** A form that saves from its first record added a tag, which the office removed. Its next save added another, and a rule rejected that. Its third brought the first tag back, untold.
+
+**Cause.** A save writes only what it adds to the one before. So if that one is rejected, the later one has written less than its values, and the form must be judged by what the record shows. Both clients assumed so after any rejected save of the field, even one that came last, or whose rejection was known before the next was made.
+
+**Fix.** Only the field's last save that counts matters, and only rejections before it. Its note names the last rejected save that the device knew of when it was made. If that is still the last, it rests on none of them.
+
+**Options.** To overlook only a rejection that comes last mends the third save, and the fourth then brings the tag back. To keep the known rejections in the form's object goes wrong when two saves have the same values, since that object has them by digest.
+
+**Test.** `TestAFormBringsBackNoItemAfterARejectedSaveOfItsList` in [erased_forms_test.go](../../client/erased_forms_test.go), and "a rejected save of a list" in [saves-that-did-not-stand.test.js](../../lab/bugs/saves-that-did-not-stand.test.js).
+
+**Cost.** After a rejection, the note of that field has one more digest. Earlier releases ignore it. A save that was made on top of one that is later rejected is still judged by the record, once.
