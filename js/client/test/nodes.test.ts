@@ -1,8 +1,10 @@
 // The SDK against real nodes: everyday work, and faults on either side.
 
+import { build } from "esbuild";
 import { spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
@@ -13,7 +15,7 @@ import { sqlite } from "../src/storage/sqlite.js";
 import { decodeFrames } from "../src/wire/decode.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { backUp, launch, scratchDir, until } from "./support/device.js";
-import { MIGRATIONS } from "./support/schemas.js";
+import { fernhollow, MIGRATIONS, ROOT } from "./support/schemas.js";
 
 let cluster: Cluster;
 beforeAll(async () => void (cluster = await startCluster("--migrations", MIGRATIONS)));
@@ -168,15 +170,24 @@ test("a device restored from an older backup repeats nothing and loses nothing",
   expect(restored.inspections.get("a").title).toBe("After the backup");
 });
 
+/** Returns a script for `node`. To compile the SDK at each of its starts took most of the test's time. */
+async function builtWriter(): Promise<string> {
+  const outfile = join(scratchDir(), "writer.mjs");
+  const entryPoints = [join(import.meta.dirname, "support/writer.ts")];
+  const external = ["better-sqlite3", "ws", "../upgrade/index.js"];
+  await build({ entryPoints, outfile, external, bundle: true, format: "esm", platform: "node" });
+  symlinkSync(join(ROOT, "js/node_modules"), join(outfile, "../node_modules"));
+  return outfile;
+}
+
 test("a process that is killed while it writes and syncs loses no edit", async () => {
   const { space, online } = crew();
-  const [file, script] = [
-    join(scratchDir(), "device.db"),
-    join(import.meta.dirname, "support/writer.ts"),
-  ];
+  const [file, schema] = ["device.db", "schema.json"].map((name) => join(scratchDir(), name));
+  writeFileSync(schema, JSON.stringify(fernhollow(1)));
+  const script = await builtWriter();
   const saved: string[] = [];
   for (const killAfter of [1, 40, 150]) {
-    const args = ["--import", "tsx", script, cluster.url, file, space, `${killAfter}`];
+    const args = [script, cluster.url, schema, file, space, `${killAfter}`];
     const child = spawn(process.execPath, args, { stdio: ["ignore", "pipe", "inherit"] });
     const exited = once(child, "exit");
     let count = 0;
