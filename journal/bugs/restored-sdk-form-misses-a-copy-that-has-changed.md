@@ -14,4 +14,5 @@
 
 **Cost.** Two ids for each copy, in the device's history.
 
-**What is open.** The note goes when the history is trimmed, and release 0.4 made none. The form then goes by an equal copy, as before: `lab/open/native/restored-sdk-form-writes-to-an-entry-that-it-had-copied.mjs`. Notes that are kept for ever would end the first case, at the price of a store that only grows.
+**What is open.** Release 0.4 did not note its copies, so a form that it saved goes by an equal copy, as before: `lab/open/native/restored-sdk-form-writes-to-an-entry-that-it-had-copied.mjs`. Nothing on the device can tell.
+The note also goes when the history is trimmed. We played four such stories, with a tick or a removal after the copy had been removed or saved again. In three the save was refused as one that may repeat a forgotten save, and in none did the template change.

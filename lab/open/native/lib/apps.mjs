@@ -182,8 +182,8 @@ export async function device(
 }
 
 /** Opens a device of the TypeScript SDK in this process, to compare with. */
-export async function sdk(n, name, { version = n.version, ...options } = {}) {
-  const { open } = await import(`${ROOT}/js/client/dist/index.js`),
+export async function sdk(n, name, { version = n.version, root = ROOT, ...options } = {}) {
+  const { open } = await import(`${root}/js/client/dist/index.js`),
     { memory } = await import(`${ROOT}/js/client/dist/storage/memory.js`);
   const schema = JSON.parse(fs.readFileSync(await n.gen(`sdk-${name}.json`, version), "utf8"));
   return open({ url: n.url, schema, storage: memory(), ...options });
