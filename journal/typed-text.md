@@ -38,4 +38,4 @@ Each draft had its own lock, which was released just after the draft was removed
 
 ## What is left
 
-The Expo example stores its open form in the same way. It has no users, and drops the stored copy as soon as the record goes, leaving the text on the screen with a warning. Its tests bundle it, and do not run its screens. The tutorial takes its text from `prompt()`, which no sync can close, and has no field.
+The Expo example stores its open form in the same way. It has no users, and [at first dropped the stored copy as soon as the record went](bugs/expo-example-drops-its-draft.md). Its tests bundle it, and do not run its screens. The tutorial takes its text from `prompt()`, which no sync can close, and has no field.

@@ -4,8 +4,9 @@ import { useRecord, useSpace, useStatus } from "@shapeshift-sync/react";
 import { useSearch } from "@shapeshift-sync/react/search";
 import { Suspense, use, useEffect, useState } from "react";
 import { Button, FlatList, StyleSheet, Text, TextInput, View } from "react-native";
-import { opening, SPACE } from "./device";
+import { opening, SERVER, SPACE } from "./device";
 import { newDraft, storedDraft, storeDraft, type Draft } from "./draft";
+import { isErased } from "./erasure";
 import type { Collections, Inspections } from "./schema";
 
 type Inspection = Frozen<Inspections>;
@@ -74,9 +75,18 @@ function Form({ opened, close }: { opened: Draft; close(): void }) {
   const { shown } = opened;
   const [values, setValues] = useState(opened.values);
   const [problem, setProblem] = useState("");
-  // An inspection that has gone may have been erased, so its text then stays only on the screen.
   const isHere = !!useRecord(inspections, shown.id);
-  useEffect(() => storeDraft(isHere ? { shown, values } : undefined), [isHere, shown, values]);
+  const isOnline = useStatus() === "synced";
+  // The text outlives its inspection, unless that has been erased. It then stays only on the screen.
+  const [wasErased, setErased] = useState(false);
+  useEffect(() => {
+    if (!isHere && isOnline)
+      void isErased(SERVER, SPACE, shown.id).then((is) => is && setErased(true));
+  }, [isHere, isOnline, shown]);
+  useEffect(
+    () => storeDraft(wasErased ? undefined : { shown, values }),
+    [wasErased, shown, values],
+  );
   const end = () => (storeDraft(undefined), close());
   const save = () =>
     inspections.update(shown, values).then(end, (error) => setProblem(error.message));

@@ -7,6 +7,7 @@ import { AppState } from "react-native";
 import { damagedFile } from "./damaged";
 import { schema } from "./schema";
 
+export const SERVER = process.env.EXPO_PUBLIC_SHAPESHIFT_URL ?? "http://127.0.0.1:7400";
 export const SPACE = "north:crew-12";
 const FILE = "fernhollow.db";
 
@@ -15,7 +16,7 @@ export const opening = openDevice();
 
 async function openDevice() {
   const db = await open({
-    url: process.env.EXPO_PUBLIC_SHAPESHIFT_URL ?? "http://127.0.0.1:7400",
+    url: SERVER,
     schema,
     storage: expoSqlite((options) => openDatabaseAsync(FILE, options), damagedFile(FILE)),
     spaces: [SPACE],
