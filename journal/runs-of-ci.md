@@ -30,8 +30,8 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `TestErasuresAreAppliedAgainAfterARestore` | [The test raced the restore's own erasure](bugs/test-of-erasing-again-races-the-restores-own-erasure.md) |
 | The SDK's test of a full store of format 5 | The test waited for the wrong thing |
 | `TestEachOpCountsOnceOnTheRecordThatItsAuthorMeant` | Probably time. Its nodes were writing until the deadline, it then passed 17 runs, and when starved it is as slow on release 0.4 |
-| Chromium's quota | Time. Its log shows a steady 200 writes in 20 s, where the whole test takes 10 s on a calmer machine. The disk was shared |
-| The SDK's process that is killed while it writes | Probably time too, since its neighbours were several times slower than usual. It logs no progress, so that is inferred |
+| Chromium's quota | Time. Its log shows a steady 200 writes in 20 s, where the whole test takes 10 s on a calmer machine. It waits for about 1,300 durable commits in a row, at 70 to 100 ms each, and no step stalls. The disk was shared |
+| The SDK's process that is killed while it writes | Time. Beside 20 busy loops on one core it took 51 s, of which its three children spent 44 compiling the SDK and generating a schema before their first write. The test now does both once, with the same writes, kills and limit |
 
 ## Runs of parts
 

@@ -28,6 +28,8 @@ const (
 	// for a grace before it comes in by those URLs again. Both vary, so that devices do not come together.
 	maxLease           = time.Hour
 	minGrace, maxGrace = time.Minute, 5 * time.Minute
+	// Even a URL that the device has dialled itself may come to name another cluster. A connection lasts up to half as long again as minStay.
+	minStay = 70 * time.Minute
 )
 
 // A NodeKeeper is a [Device] that stores a short note of the node that it was steered to, so that its next launch goes there first.
@@ -77,17 +79,23 @@ func (r *route) forgetUntrusted() {
 
 func (s steered) isGraceOver() bool { return !s.graceEnd.IsZero() && !time.Now().Before(s.graceEnd) }
 
-// planReturn ends a connection whose grace is over, once one of the app's own URLs opens. While none does, the node is the best that there is.
+// planReturn ends a connection whose grace or stay is over, once one of the app's own URLs opens. While none does, the node is the best that there is.
 func (c *connection) planReturn(ctx context.Context, now time.Time) {
 	s := &c.route.steered
 	if s.graceEnd.IsZero() && c.route.isOverdue() {
 		s.graceEnd = now.Add(minGrace + rand.N(maxGrace-minGrace))
 	}
-	if !s.isGraceOver() || now.Sub(c.triedReturn) < minGrace {
+	if c.stayEnd.IsZero() {
+		c.stayEnd = now.Add(minStay + rand.N(minStay/2))
+	}
+	if isDue := s.isGraceOver() || now.After(c.stayEnd); !isDue || now.Sub(c.triedReturn) < minGrace {
 		return
 	}
 	c.triedReturn = now
-	own, step := c.route.candidates()[1:], c.route.doubt()
+	own, step := c.route.candidates(), c.route.doubt()
+	if !slices.Contains(c.route.URLs, own[0]) {
+		own = own[1:]
+	}
 	c.checks.Go(func() {
 		defer panics.Catch()
 		if a, ok := c.route.firstToOpen(ctx, own, step, func() bool { return true }); ok {

@@ -196,6 +196,18 @@ func TestAConnectedDeviceComesInByItsOwnURLsAgain(t *testing.T) {
 	})
 }
 
+func TestADeviceDialsItsOnlyURLAgain(t *testing.T) {
+	inRow(t, 0, func(r *row, network Network) {
+		network.URLs = network.URLs[:1]
+		launchAt(r, network, steered{}, "")
+		if stay := staysFor(<-r.lines); stay < minStay || stay > minStay*3/2+2*idlePing {
+			t.Fatal("it has stayed for", stay)
+		}
+		(<-r.lines).socket.CloseNow() // which only showed that the URL opens
+		r.greeted()
+	})
+}
+
 func TestADeviceStaysWithItsNodeWhileItsOwnURLsAreDown(t *testing.T) {
 	inRow(t, 0, func(r *row, network Network) {
 		launchWith(r, network)

@@ -109,6 +109,22 @@ test("a connected device comes in by its own URL again within about an hour, onc
   expect([line.closed, server.lines.at(-1)!.closed, dialled().at(-1)]).toEqual([true, false, "a"]);
 });
 
+test("so does one that is at its only URL, which may have come to name another cluster", async () => {
+  const server = scripted();
+  const { db } = await launch(1, { ...server.options, url: "http://a" });
+  const line = await server.accept();
+  await line.welcome();
+  await line.level(0);
+  for (let steps = 0; steps < 3 * 106; steps++) {
+    await pass(20_000);
+    await line.say({ kind: "ping" });
+    if (steps === 3 * 69) expect(server.lines).toEqual([line]);
+  }
+  expect([db.status, line.closed, server.lines.length > 1]).toEqual(["synced", false, true]);
+  await server.lines.at(-1)!.emit("open");
+  expect([line.closed, server.lines.at(-1)!.closed]).toEqual([true, false]);
+});
+
 test.each([
   [["http://a", "http://z"], SPACE, true],
   [["http://a", "http://b", "http://z"], SPACE, false],
