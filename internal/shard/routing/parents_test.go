@@ -236,6 +236,7 @@ func TestAnEditAfterARejectedCreateLeavesItsNamesakeAlone(t *testing.T) {
 	n.moveJob("j", a, b)
 	n.moveJob("j", b, c)
 	n.expect(cy.push(own), "id_taken")
+	cy.device.Remove(own) // as when it hears of that
 	reading := named("create", "readings", "r", `"job": "j"`)
 	for _, op := range []string{update("j", `"title": "Hers"`), newPhoto("p", "j"), reading} {
 		edit := cy.edit(op)
