@@ -1983,3 +1983,8 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A sum's column that is swapped for a copy sets the field's additions aside](swapped-sum-column-sets-aside-additions.md)
 - [An upsert drops some changes to the cell of a field that has a formula](upsert-drops-cells-of-a-formulas-field.md)
 - [A kept reference fetched its file through a record that moved](kept-reference-fetches-its-file-through-a-move.md)
+- [The child of a rejected job followed another job with the same id](child-of-a-rejected-job-follows-its-namesake.md)
+- [A connected device stays at a cluster that has been replaced](connected-device-stays-at-a-superseded-cluster.md)
+- [The Expo example dropped its stored draft once the record had gone](expo-example-drops-its-draft.md)
+- [A form brought back a removed item after a rejected save of the same list](form-brings-back-an-item-after-a-rejected-save-of-its-list.md)
+- [A restored SDK form wrote to an entry that it had copied, once the copy had changed](restored-sdk-form-misses-a-copy-that-has-changed.md)

@@ -4,9 +4,8 @@
 import { entry, sharedEnds, type Plain } from "../base/data.js";
 import { hashText } from "../base/hash.js";
 import { rowsOf, type Shape, type View } from "../lens/index.js";
-import { keptNotes, type NotedEdit } from "../store/history.js";
-import { QUEUE, REJECTED, SPACES } from "../store/layout.js";
-import type { FieldNote, SaveNote, WrittenEdit } from "../store/layout.js";
+import type { NotedEdit } from "../store/history.js";
+import { REJECTED, type FieldNote, type SaveNote } from "../store/layout.js";
 import { isHold, isOwn } from "../store/queue.js";
 import type { Rows } from "../store/rows.js";
 import { openingOf, UNDATED } from "../view/opening.js";
@@ -110,42 +109,6 @@ export function withOwnNotes({ replica }: SpaceView, edits: NotedEdit[], own?: S
   });
   const placeOf = ({ key }: NotedEdit) => +key || Number.MAX_VALUE; // an edit with no key is the newest
   return lost.length > 0 ? [...edits, ...lost].sort((a, b) => placeOf(a) - placeOf(b)) : edits;
-}
-
-/** By the rows of the queue and of the rejected edits, which never change. */
-const notesByEdit = new WeakMap<WrittenEdit, NotedEdit[]>();
-
-/** Returns the user's edits that have notes and that the device still keeps, in the order in which they were made. */
-export function notedEdits({ rows, replica }: SpaceView): NotedEdit[] {
-  const notesOf = (key: string, edit: WrittenEdit, state: { stands: boolean; isHeld?: boolean }) =>
-    entry(notesByEdit, edit, () => {
-      const { user, writer, seq, version, ops } = edit;
-      return ops.flatMap(({ note }) =>
-        note ? { key, user, writer, seq, version, note, ...state } : [],
-      );
-    });
-  const stored = [
-    ...[...rows.all(SPACES).keys()].flatMap((space) => keptNotes(rows, space)),
-    ...[...rows.all(REJECTED)].flatMap(([key, edit]) =>
-      notesOf(key, edit, { stands: !!edit.reapplied, isHeld: isHold(edit) }),
-    ),
-    ...[...rows.all(QUEUE)].flatMap(([key, edit]) =>
-      notesOf(key, edit, { stands: !!edit.applied || !(edit.quiet || edit.aside) }),
-    ),
-  ];
-  const unsaved = [...replica.pending.all()]
-    .filter(({ op, layer }) => op.note && !layer.key)
-    .sort((a, b) => a.stamp.position - b.stamp.position)
-    .map(({ layer, op }) => ({
-      ...layer,
-      key: "",
-      user: replica.user,
-      note: op.note!,
-      stands: true,
-    }));
-  return [...stored.sort((a, b) => +a.key - +b.key), ...unsaved].filter((edit) =>
-    isOwn(edit, replica.user),
-  );
 }
 
 /** Returns a test of whether this launch has found a record back at some values after an edit. A form may have been opened on them since. */
