@@ -33,7 +33,7 @@ Each of the 14 breaks the same law before and after [the change to a backlog's f
 
 ### A reading of the four, and of a fifth
 
-A second model read these histories. Only the first was played on a real node. Nothing was changed for them.
+A second model read these histories. Only the first was played on a real node. Nothing was changed for them then. [They have since been traced](tracing-five-seeds.md).
 
 | Seed | What happens | Verdict |
 |---|---|---|

@@ -25,7 +25,7 @@ func (c *crew) openCourt() *court {
 	court := &court{crew: c, judges: map[string]*jobJudge{}, public: lens.NewState(t)}
 	court.verdictBook = verdictBook{
 		told: map[[2]lens.OpKey]*lens.Conflict{}, hid: map[[2]lens.OpKey]*lens.Conflict{}, may: map[[2]lens.OpKey]bool{},
-		sideOf: court.lostSide, isCalm: c.isCalm,
+		sideOf: court.lostSide, notesAfter: map[lens.OpKey][]string{}, isCalm: c.isCalm,
 	}
 	court.readConflicts()
 	return court
@@ -100,6 +100,9 @@ func (c *court) readConflicts() {
 				}
 			}
 			r := state.Install(step)
+			if step.Op != nil {
+				c.notesAfter[step.Stamp.Op] = notes()
+			}
 			if words := slices.Sorted(slices.Values(notes())); len(words) > len(slices.Compact(words)) {
 				c.judges[id].mixesWords = true
 			}

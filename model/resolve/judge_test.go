@@ -147,6 +147,11 @@ type addition struct {
 	amount, index int
 }
 
+// overrules reports whether an addition keeps a typed figure against a total that had a deed in it, which a restore has lost.
+func (a addition) overrules(d *deed) bool {
+	return a.settle != nil && a.settle.Conflict.Lost == a.settle.Conflict.Won && len(d.again.Former) > 0 && a.outranks(d) && a.screens[a.id].any[d.key]
+}
+
 // A jobJudge follows one record.
 type jobJudge struct {
 	facts  map[string]string
@@ -158,6 +163,7 @@ type jobJudge struct {
 	// removals has each removal of a member, even if that has been added since.
 	removals []claimant
 	cuts     [][2]string // each user who has cut a word, and that word
+	words    []claimant  // each addition of a word
 	sums     []addition
 	past     []map[string]string
 	totals   []int
@@ -173,6 +179,8 @@ type verdictBook struct {
 	may  map[[2]lens.OpKey]bool
 	// sideOf returns the writes that would bring back a conflict's lost side.
 	sideOf func(*lens.Conflict) []fieldChange
+	// notesAfter has the words that each op has left in its record.
+	notesAfter map[lens.OpKey][]string
 	// isCalm says that there has been no restore and no wrong lens.
 	isCalm bool
 }
@@ -235,6 +243,9 @@ func (j *jobJudge) allowRivals(d *deed, c fieldChange, book *verdictBook) {
 }
 
 func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
+	if slices.ContainsFunc(j.sums, func(a addition) bool { return a.overrules(d) }) {
+		return
+	}
 	unit, base, view := units[c.name], number(c.shown), d.screens[d.id]
 	figure := func(counts func(addition) bool) (total int) {
 		for _, a := range j.sums {
@@ -325,6 +336,12 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 	if x.holds(j.facts[x.fact]) {
 		next = j.facts[x.fact]
 	}
+	if x.topic == "notes" && x.value != "" {
+		if j.words = append(j.words, x); j.isSecondCopy(x) && slices.Contains(book.notesAfter[x.key], x.value) {
+			j.facts[x.fact], j.owners[x.fact] = next, []claimant{x}
+			return
+		}
+	}
 	var ended, kept []claimant
 	givesWay, rivals := false, slices.Clone(j.owners[x.fact])
 	for _, o := range j.removals { // a late addition gives way to every later removal
@@ -377,6 +394,14 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 	if x.topic == "crew" && x.value == "" {
 		j.removals = append(j.removals, x)
 	}
+}
+
+// isSecondCopy reports whether a late word has since been typed again and cut, and no remover had its own copy on show.
+// The two are then one word only if they were typed in one place, which this judge does not follow.
+func (j *jobJudge) isSecondCopy(x claimant) bool {
+	isBlind := func(o claimant) bool { return o.outranks(x.deed) && !o.screens[o.id].any[x.key] }
+	return j.facts[x.fact] == "" && slices.ContainsFunc(j.words, func(twin claimant) bool { return twin.fact == x.fact && twin.deed != x.deed && isBlind(twin) }) &&
+		!slices.ContainsFunc(j.owners[x.fact], func(remover claimant) bool { return !isBlind(remover) })
 }
 
 // needGuessTold requires a conflict if only a guess at their order has let removals keep an addition out, and no remover had seen it.

@@ -216,3 +216,18 @@ func TestAJobThatWasKeptAndThenWorkedOnByAColleagueIsKeptAgain(t *testing.T) {
 		}
 	}
 }
+
+// The create that returns first has its words first, so Ana's own are no longer where she saw them. A merge once took that for a move.
+func TestWordsStayCutIfTheyReturnInAnotherOrder(t *testing.T) {
+	for _, order := range []string{"abc", "bac"} {
+		h := newLostHistory()
+		must.Get(h.ana.Edit(1, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "n", Set: values{"notes": "seal"}}}, false))
+		must.Get(h.bo.Edit(1, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "n", Set: values{"notes": "valve"}}}, false))
+		h.bo.Sync()
+		saveKnowingly(h.ana, "n", values{"notes": "mended"})
+		h.restore(order)
+		if job, _ := h.server.Public.Get(1, "jobs", "n"); job["notes"] != "mended" {
+			t.Errorf("in the order %s the notes are %q, and the conflicts are %q", order, job["notes"], h.conflicts())
+		}
+	}
+}

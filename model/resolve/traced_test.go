@@ -20,3 +20,12 @@ func TestAFineValueThatLosesInItsTurnIsHeldByAConflict(t *testing.T) {
 	}
 	t.Error("no conflict holds Bo's postcode")
 }
+
+// journal/tracing-five-seeds.md has their stories.
+func TestTracedHistoriesHoldToTheLaws(t *testing.T) {
+	for _, seed := range []int{9700417, 9700802, 9701034, 9702425, 9702899} {
+		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
+			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
+		}
+	}
+}

@@ -57,8 +57,23 @@ func (r *resolution) merge(c change, now any) (merged any, clashed bool) {
 	if !t.isMerged {
 		t.merged, t.clashed = t.merge()
 		t.isMerged = true
+		if t.clashed && r.w.By.CrossesRestore() && !r.missesAny() {
+			t.merged, t.clashed = mergeText(c.base, t.withoutCutWords(), c.value)
+		}
 	}
 	return t.merged, t.clashed
+}
+
+// withoutCutWords returns the present text without the words of which the change has cut every copy, and which its merge has kept.
+// The merge takes those for moved. If the change's author had seen every write, they are elsewhere only because those have returned
+// from a restore in another order.
+func (t *textChange) withoutCutWords() string {
+	_, cut := difference(t.change)
+	gained, _ := wordDifference(text(t.base), t.now)
+	cut = slices.DeleteFunc(surplus(distinct(cut), gained, false), (&lexicon{text: text(t.value)}).has)
+	isKept := setOf(cut)
+	merged := lexicon{text: text(t.merged)}
+	return text(undo(schema.MergeText, "", t.now, func(word string) bool { return isKept[word] && merged.has(word) }))
 }
 
 func mergeText(base, theirs, ours any) (merged any, clashed bool) {

@@ -1,0 +1,21 @@
+# Tracing five seeds of the law of a record's life
+
+Five of [3,000 new histories](tracing-seed-7000495.md#three-thousand-new-histories) ended with another value than the judge expected, or lacked a conflict. We printed the field and the new conflicts after each step of the log.
+
+| Seed | What happens | Outcome |
+|---|---|---|
+| 9700417 | Two creates return in the other order, so their words change places. Ana's replacement of both then keeps one | [The server was wrong](bugs/cut-word-comes-back-after-a-restore.md), and is fixed |
+| 9702425 | Di's word had stood before Ana's in one lost history, and the replay in turn puts it after. Cy's cut then keeps it | The same bug |
+| 9701034 | An increment returns after a keep of a typed figure, whose author had seen it. It gives way, which gives the total of the first order | The judge predated [that rule](bugs/restore-adds-an-earlier-increment-to-a-figure-that-was-kept.md), and now has it |
+| 9700802 | Di and Ana each type one word, unseen by the other, and Ana cuts hers. Di's returns last, and stands | The judge was wrong. So was our earlier reading: her word does not give way, so there is nothing to tell her |
+| 9702899 | Cy's word is held and leaves her screen. She types it again and cuts that. The held word is released, and stands | The judge was wrong in the same way |
+
+## What changed in the judge
+
+To the judge a word is one fact, so a removal takes it whoever had added it. It knew that this fails once a text has a word twice, and then stops judging that text.
+In the last two seeds the text has the word twice only inside the replay in turn, which the judge cannot see. Each remover had cut the one copy on her screen, and nobody had cut the other.
+
+To stop judging those texts too would have been simplest, and looser. Instead a late word may now stand only if a later op has typed it again, and neither that op nor any remover had the late copy on show. If it does not stand, the former law applies.
+That allows two outcomes for that one word, since two copies that are typed in one place merge into one, and the judge does not follow places. Every other word is judged as before.
+
+The rule for sums allows only one outcome, as before. The judge still catches each planted bug.
