@@ -18,4 +18,15 @@ In the last two seeds the text has the word twice only inside the replay in turn
 To stop judging those texts too would have been simplest, and looser. Instead a late word may now stand only if a later op has typed it again, and neither that op nor any remover had the late copy on show. If it does not stand, the former law applies.
 That allows two outcomes for that one word, since two copies that are typed in one place merge into one, and the judge does not follow places. Every other word is judged as before.
 
-The rule for sums allows only one outcome, as before. The judge still catches each planted bug.
+The judge still catches each planted bug.
+
+## Six more
+
+We played the same 3,000 histories again. Four others had begun to fail since the first survey, and the stricter rule for sums then failed two more.
+
+| Seed | What happens | Outcome |
+|---|---|---|
+| 9701809, 9702502 | A held addition is released after its author has kept a figure that she typed on top of it. It gives way | The server is right. The judge now asks what the figure's typist had on show, and not only its keeper |
+| 9702185, 9702859 | A colleague's addition, which the typist had read, returns after the keep, and is added again | [The server was wrong](bugs/restore-adds-what-a-kept-figure-already-had.md), and the former judge agreed with it |
+| 9700479 | The same, but she had read it in a history that was itself restored from the addition's, and then lost | The server cannot tell. It adds, and the figure now has a conflict. The judge accepts that only if her history is not one in which the addition was applied |
+| 9702982 | A keep of hidden work returns, and its own conflict has not arisen again. It undeletes the record, since later work stands in | The judge lacked that rule, and now requires the undelete |

@@ -8,7 +8,7 @@
 
 **Fix.** The book notes a keep of what an op had itself written. A returning change that its keeper had seen gives way to it.
 
-**A wrong step.** The first fix let a change give way to any keep in a sum. But the side that loses to a clearing is a total of several people's work, and an earlier increment belongs in it. Such a keep can still end with another total, as it could before. That is in the known issues.
+**A wrong step.** The first fix let a change give way to any keep in a sum. But the side that loses to a clearing is a total of several people's work, and an earlier increment belongs in it. Such a keep could still end with another total, which [a later fix](restore-changes-the-total-that-was-kept-against-a-clearing.md) ended.
 
 **Test.** `TestAKeptFigureOverrulesAnAdditionThatReturnsAfterIt` in `model/resolve`.
 

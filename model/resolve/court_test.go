@@ -152,9 +152,14 @@ func (c *court) hear(step *lens.Step) {
 		conflicts := c.public.Record(step.Key.Table, d.id).Conflicts
 		if i := slices.IndexFunc(conflicts, func(open lens.Conflict) bool { return open.ID() == d.settle.Conflict }); i >= 0 && d.settle.Lost {
 			changes, d.first = c.lostSide(&conflicts[i]), max(c.deeds[d.settle.Conflict.Lost].made, c.deeds[d.settle.Conflict.Won].made)
+			if kept := d.settle.Conflict; kept.Lost == kept.Won {
+				d.keptDoubt = c.deeds[kept.Lost]
+			}
 			if conflicts[i].Below != (lens.Key{}) { // that work has met each delete that stood when it arrived
 				d.first = max(d.first, conflicts[i].Lost.Position)
 			}
+		} else if c.isKeptThroughLaterWork(d, conflicts) {
+			changes = []fieldChange{{name: "deleted"}}
 		}
 	}
 	c.judges[d.id].apply(d, changes, &c.verdictBook)
@@ -167,6 +172,17 @@ func (c *court) hear(step *lens.Step) {
 	} else if deletes && c.judges[d.id].facts["deleted"] != "" {
 		c.hearDelete(d)
 	}
+}
+
+// isKeptThroughLaterWork reports whether a keep of hidden work has returned from a restore, and its conflict has not. It must still
+// undelete the record if the same delete now hides work that was done with the keep on show.
+func (c *court) isKeptThroughLaterWork(d *deed, open []lens.Conflict) bool {
+	kept := d.settle.Conflict
+	return d.settle.Lost && kept.Kind == lens.Hidden && len(d.again.Former) > 0 && c.deeds[kept.Lost].isApplied && c.hid[[2]lens.OpKey{kept.Lost, kept.Won}] == nil &&
+		slices.ContainsFunc(open, func(other lens.Conflict) bool {
+			view := c.deeds[other.Lost.Op].screens[d.id]
+			return other.Kind == lens.Hidden && other.Won.Op == kept.Won && view != nil && view.stored[d.key]
+		})
 }
 
 // hearWork requires a conflict if a record hides some work, unless whoever deleted it came later and had seen that.

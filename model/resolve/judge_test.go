@@ -93,7 +93,8 @@ type deed struct {
 	isCreate, isCopy bool
 	isIncrement      bool
 	settle           *lens.Settlement
-	number           int // in the order of saving
+	keptDoubt        *deed // the deed whose own side it keeps against that deed's merge
+	number           int   // in the order of saving
 	// made is where it was first applied. It gives way to what was made after first, which for a keep is its conflict.
 	first, made uint64
 	isApplied   bool
@@ -147,9 +148,10 @@ type addition struct {
 	amount, index int
 }
 
-// overrules reports whether an addition keeps a typed figure against a total that had a deed in it, which a restore has lost.
+// overrules reports whether an addition keeps a typed figure that stands for a deed which a restore has lost, since whoever typed or
+// kept that figure had the deed on show.
 func (a addition) overrules(d *deed) bool {
-	return a.settle != nil && a.settle.Conflict.Lost == a.settle.Conflict.Won && len(d.again.Former) > 0 && a.outranks(d) && a.screens[a.id].any[d.key]
+	return a.keptDoubt != nil && len(d.again.Former) > 0 && a.outranks(d) && (a.screens[a.id].any[d.key] || a.keptDoubt.screens[a.id].any[d.key])
 }
 
 // A jobJudge follows one record.
@@ -243,7 +245,13 @@ func (j *jobJudge) allowRivals(d *deed, c fieldChange, book *verdictBook) {
 }
 
 func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
-	if slices.ContainsFunc(j.sums, func(a addition) bool { return a.overrules(d) }) {
+	// After two restores, the server may be unable to tell what was on show. The addition then counts, and the figure has a conflict.
+	isDoubted := func(a addition) bool {
+		return a.keptDoubt != nil && slices.ContainsFunc([]*deed{a.deed, a.keptDoubt}, func(author *deed) bool {
+			return author.read != nil && book.isTold(author, d) && !slices.ContainsFunc(d.again.Former, func(at lens.Cursor) bool { return at.Epoch == author.read.Epoch })
+		})
+	}
+	if slices.ContainsFunc(j.sums, func(a addition) bool { return a.overrules(d) }) && !slices.ContainsFunc(j.sums, isDoubted) {
 		return
 	}
 	unit, base, view := units[c.name], number(c.shown), d.screens[d.id]

@@ -231,3 +231,37 @@ func TestWordsStayCutIfTheyReturnInAnotherOrder(t *testing.T) {
 		}
 	}
 }
+
+// Ana has seen Cy's addition, and not Bo's. His side of the conflict is the total of all three.
+func TestATotalThatLostToAClearingIsTheSameAfterARestore(t *testing.T) {
+	for _, keeper := range []int{0, 1, 2, -1} {
+		for _, order := range ordersOfReturn {
+			h := newHistoryOf(values{"stock": 5.0}, stockOnly)
+			changeJob(h.cy, 1, lens.NamedOp{Increment: map[string]float64{"stock": 1000}})
+			changeJob(h.ana, 1, lens.NamedOp{Increment: map[string]float64{"stock": 100}})
+			changeJob(h.bo, 1, lens.NamedOp{Increment: map[string]float64{"stock": 10}})
+			must.Get(h.ana.Edit(1, update("jobs", "j", values{"stock": nil}), false))
+			if h.ana.Sync(); keeper >= 0 {
+				keepLostSides([]*story.Device{h.ana, h.bo, h.cy}[keeper])
+			}
+			h.restore(order)
+			keepLostSides(h.bo) // if nobody has done so, or the keep has returned before its conflict
+			if h.job() != `{"id":"j","stock":1115}` || len(h.conflicts()) > 0 {
+				t.Errorf("with keeper %d in the order %s, the job is %s, and the conflicts are %q", keeper, order, h.job(), h.conflicts())
+			}
+		}
+	}
+}
+
+// Ana's figure arrives while the addition that she had read is still lost, so it is in doubt. She keeps it before Cy returns.
+func TestAKeptFigureOverrulesALostAdditionThatItsTypistHadSeen(t *testing.T) {
+	h := newHistoryOf(values{"stock": 50.0}, stockOnly)
+	changeJob(h.cy, 1, lens.NamedOp{Increment: map[string]float64{"stock": 1000}})
+	h.ana.Sync()
+	must.Get(h.ana.Edit(1, update("jobs", "j", values{"stock": 1060.0}), false))
+	h.restore("a")
+	keepLostSides(h.ana)
+	if h.cy.Sync(); h.job() != `{"id":"j","stock":1060}` || len(h.conflicts()) > 0 {
+		t.Errorf("the job is %s, and the conflicts are %q", h.job(), h.conflicts())
+	}
+}

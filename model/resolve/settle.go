@@ -160,6 +160,7 @@ func (s *step) undo(c *lens.Conflict) (writes []lens.Write) {
 	won := s.cellsIfWon(c)
 	for _, set := range c.Lost.Sets {
 		if f := s.fieldOf(set.Slot); f != nil {
+			set = s.withReturnedAdditions(f, c, set)
 			base := encode(f.fold(won)[f.index(set.Slot)].Value)
 			writes = append(writes, lens.Write{Set: set, Base: value.MakeDiff(base, set.Value)})
 		}

@@ -64,7 +64,7 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 		s.closeDoubts(f, &r)
 	}
 	if isExact {
-		found = append(found, s.untoldRaces(&r, &result)...)
+		found = slices.Concat(found, s.untoldRaces(&r, &result), totalsInTurn(f, &r, &result))
 	}
 	return result, found
 }

@@ -33,7 +33,9 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) *val
 	write := valueWrites.Get().(*valueWrite)
 	write.step, write.field, write.write = s, f, w
 	write.Slot, write.Value, write.Increment, write.Keeps = f.index(w.Slot), w.Value.Decode(), w.Increment, s.writesFromNote()
-	write.KeepsOwn = s.op != nil && s.op.Settle != nil && s.op.Settle.Conflict.Lost == s.op.Settle.Conflict.Won
+	if s.op != nil && s.op.Settle != nil && s.op.Settle.Conflict.Lost == s.op.Settle.Conflict.Won {
+		write.KeepsOwn = s.op.Settle.Conflict.Lost
+	}
 	write.By, write.View = s.by, s.by.View(s.lineage, aboutSlot(w.Slot))
 	write.View.HasBase, write.Provisional = w.Base != "", s.op != nil && s.op.Provisional
 	if birth := s.claims.birth; birth != nil && !s.by.Program && !write.View.Saw(birth) {

@@ -12,8 +12,8 @@ import (
 // figureMark stands in a book's removals for a write that gave a sum a figure. No word or member is spelled like it.
 const figureMark = "  figure"
 
-// keptMark stands there for a keep of such a figure.
-const keptMark = "  kept"
+// keptMark stands there for a keep of such a figure, and keptTypistMark for the op that had typed it.
+const keptMark, keptTypistMark = "  kept", "  kept typist"
 
 // hasRaced is the extent of a figure's mark if its figure has a conflict for racing another.
 const hasRaced = absentCopy + 1
@@ -36,18 +36,39 @@ func (r *resolution) noteFigure() {
 		if !isNear(r.now[w.Slot].Value, w.Base) && r.racesFigure() {
 			mark.extent = hasRaced
 		}
-		r.book.removed.add(mark)
-		if w.KeepsOwn {
-			r.book.removed.add(removal{hash: r.markHash(keptMark), by: w.By})
+		if !w.KeepsOwn.IsZero() {
+			r.noteKeptFigure()
 		}
+		r.book.removed.add(mark)
 	}
 }
 
-// wasOverruled reports whether a returning change to a sum was part of a total against which somebody has kept her figure.
+// noteKeptFigure remembers a keep, and the op that typed its figure. The figure stands for all that either author had seen.
+func (r *resolution) noteKeptFigure() {
+	figures := &r.book.removed
+	for place := figures.find(r.figureHash()); place >= 0; place = figures.before(place) {
+		if typist := figures.list[place].by; typist.Op == r.w.KeepsOwn {
+			figures.add(removal{hash: r.markHash(keptTypistMark), by: typist})
+			break
+		}
+	}
+	r.book.removed.add(removal{hash: r.markHash(keptMark), by: r.w.By})
+}
+
+// wasOverruled reports whether a returning change to a sum is one that a kept figure stands for. If it only may be, it counts, and
+// the figure is the lost side of a conflict.
 func (r *resolution) wasOverruled(c change) bool {
-	return c.rule == schema.MergeSum && len(r.w.By.Former) > 0 && slices.ContainsFunc(r.book.lastRemovals(r.markHash(keptMark)), func(keep removal) bool {
-		return r.isLater(keep.by) && r.w.SeenBy(keep.by)
-	})
+	if c.rule != schema.MergeSum || len(r.w.By.Former) == 0 {
+		return false
+	}
+	kept := append(r.book.lastRemovals(r.markHash(keptMark)), r.book.lastRemovals(r.markHash(keptTypistMark))...)
+	kept = slices.DeleteFunc(kept, func(figure removal) bool { return !r.isLater(figure.by) })
+	if slices.ContainsFunc(kept, func(figure removal) bool { return r.w.SeenBy(figure.by) }) {
+		return true
+	} else if i := slices.IndexFunc(kept, func(figure removal) bool { return r.w.View.lineage.mayShow(figure.by.Seen.Cursor, r.w.By) }); i >= 0 {
+		r.lose(kept[i].by, c.slot, r.before.raw(c.slot))
+	}
+	return false
 }
 
 // racesFigure reports whether the write types a figure, and the sum's last one is a colleague's that its author had not seen.

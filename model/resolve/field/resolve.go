@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -19,8 +20,8 @@ type Write struct {
 	Replaces bool
 	// Keeps says that the write brings back the lost side of a conflict.
 	Keeps bool
-	// KeepsOwn says that this conflict is a doubt, whose lost side is what its op wrote, and not a total of several ops' work.
-	KeepsOwn bool
+	// KeepsOwn is zero unless this conflict is a doubt, whose lost side is what this op wrote, and not a total of several ops' work.
+	KeepsOwn lens.OpKey
 	// UnseenBirth, unless it is nil, is the create of the record. The author had not seen it, and so saw only its own writes there.
 	UnseenBirth *Actor
 	// Provisional says that the author's copy is from release 0.1, which did not note who had cut a word.
