@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAmendmentRemovesNoFigureInPlaceOfAnother`.
 
-**Cost.** A misled write runs the lenses twice for each item of its base. No other write pays. A lens that cannot translate one item alone is not checked.
+**Cost.** A misled write runs the lenses twice for each item of its base. No other write pays. A lens that cannot translate one item alone was not checked, [until later](removal-takes-the-wrong-member-if-a-lens-needs-the-whole-array.md).

@@ -221,6 +221,9 @@ func TestAnAmendmentRemovesNoFigureInPlaceOfAnother(t *testing.T) {
 		"converted and filtered":   {figures, `x.filter(t, t < 0.0).map(t, t / BY)`, `x.filter(t, t > 0.0).map(t, t / BY)`, `y.map(t, t * BY)`, []any{750, -100}, []any{}, ""},
 		"reversed inside a map":    {byPit, `{"a": x.a.map(t, t / BY).reverse()}`, `{"a": x.a.map(t, t / BY)}`, `{"a": y.a.map(t, t * BY)}`, values{"a": []any{300, 100}}, values{"a": []any{10}}, ""},
 		"only converted, in a map": {byPit, `{"a": x.a.map(t, t / BY)}`, `{"a": x.a.map(t, t / BY)}`, `{"a": y.a.map(t, t * BY)}`, values{"a": []any{300, 100}}, values{"a": []any{10}}, `{"a":[100]}`},
+		"reversed, two or more":    {figures, `(x[1] > 0.0 ? x.map(t, t / BY).reverse() : [])`, `x.map(t, t / BY)`, `y.map(t, t * BY)`, []any{300, 100, 200}, []any{20, 10}, ""},
+		"converted, two or more":   {figures, `(x[1] > 0.0 ? x.map(t, t / BY) : [])`, `x.map(t, t / BY)`, `y.map(t, t * BY)`, []any{300, 100, 200}, []any{30, 10}, "[300,100]"},
+		"reversed, never alike":    {figures, `(1 / int(x[0] - x[1]) > 5 ? [] : x.map(t, t / BY).reverse())`, `x.map(t, t / BY)`, `y.map(t, t * BY)`, []any{300, 100, 200}, []any{20, 10}, ""},
 		"only reversed":            {figures, `x.reverse()`, `x`, `y`, []any{1, 2, 3}, []any{3, 2}, "[2,3]"},
 		"filtered, and added to":   {figures, `x.filter(t, t < 250.0).map(t, t / BY)`, `x.map(t, t / BY)`, `y.map(t, t * BY)`, []any{300, 200}, []any{20, 4}, "[300,200,400]"},
 	} {
