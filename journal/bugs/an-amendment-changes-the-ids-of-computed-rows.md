@@ -14,6 +14,6 @@ We weighed deriving the id from the row's `key`. That would change the id of eve
 
 **The cost.** Such an amendment first reads every record, as one that touches entities does. If somebody has written the computed array, each named row of it is listed, even one whose id will stay.
 
-**What remains.** The references are listed, and not repaired. The search does not see one that is in another space. [One in a device's queue is now rejected](an-offline-edit-stores-a-computed-rows-former-id.md). An old app's change to the source value changes the row's id too.
+**What remains.** The references are listed, and not repaired. One that is in another space [now counts too](reference-to-a-computed-row-of-another-space.md). [One in a device's queue is now rejected](an-offline-edit-stores-a-computed-rows-former-id.md). One that a program stores after the amendment, from an earlier read, is open, since a program does not say when it read an id. `lab/open/admitted/program-stores-a-computed-rows-id-from-before-an-amendment.mjs` shows it. An old app's change to the source value changes the row's id too.
 
 **Review.** A model that had not written the fix read it and ran its stories on a real node, and found nothing. It played no new story.

@@ -8,8 +8,10 @@
 
 **The fix.** A rejected edit explains it only if it wrote that record, or a table that is below it or that the formula reads. One that the space cannot read still counts.
 
+**Second fix.** An update of the record or of a child still counted whatever it wrote, such as a title. It now counts only if it writes the sum, a field that the formula reads, a link, a place or an array.
+
 **The test** is `TestOnlyARejectedEditThatBearsOnAFormulaExplainsItsFigure` in `model/resolve`.
 
 **The cost.** Such an increment reads its author's last rejected edits.
 
-**What is left.** It only narrows the bug. A rejected edit that does bear on the sum still hides it, and so do a part, an amendment and a restore. To end it, the formula would have to be evaluated with the children that have left, and a space keeps no index of those.
+**What is left.** It only narrows the bug. A rejected edit that does bear on the sum still hides it, as `lab/open/admitted/sum-from-a-formula-leaves-out-a-child-after-a-rejection.mjs` shows, and so do a part, an amendment and a restore. To end it, the formula would have to be evaluated with the children that have left, and a space keeps no index of those.

@@ -114,8 +114,14 @@ func TestOnlyARejectedEditThatBearsOnAFormulaExplainsItsFigure(t *testing.T) {
 	part := func(id string, cost int) lens.NamedOp {
 		return lens.NamedOp{Op: "create", Collection: "parts", ID: id, Set: values{"cost": cost, "job": "j"}}
 	}
-	for conflicts, refused := range [][]lens.NamedOp{{part("s", 5)}, update("jobs", "k", values{"title": "rude"})} {
-		s := story.NewSpace(translator(`{create: jobs, fields: {title: string}}, {create: parts, fields: {cost: int, job: {type: ref, to: jobs, on_delete: cascade}}}`,
+	rude := values{"title": "rude"}
+	bearing := [][]lens.NamedOp{
+		{part("s", 5)}, update("parts", "p", values{"cost": 15}), update("parts", "p", values{"job": "k"}), update("jobs", "j", values{"total": 50}),
+		{{Op: "delete", Collection: "parts", ID: "p"}},
+	}
+	for i, refused := range append(bearing, update("jobs", "k", rude), update("jobs", "j", rude), update("parts", "p", rude)) {
+		conflicts := min(i/len(bearing), 1)
+		s := story.NewSpace(translator(`{create: jobs, fields: {title: string}}, {create: parts, fields: {title: string, cost: int, job: {type: ref, to: jobs, on_delete: cascade}}}`,
 			`{add: jobs.total, type: int, merge: sum, from: parts.cost.sum()}`))
 		bo := s.NewDevice("bo")
 		must.Get(bo.Edit(2, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "j"}, {Op: "create", Collection: "jobs", ID: "k"}, part("p", 10), part("q", 20)}, false))

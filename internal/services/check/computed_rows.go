@@ -33,15 +33,19 @@ func (in *incident) findComputedRows() (sources []*schema.Table) {
 	return sources
 }
 
-// lostRowsOf returns the rows whose ids a record holds, and to which an amendment gives others.
-func (in *incident) lostRowsOf(v *space.View, key lens.Key) (lost []model.Unrepaired) {
+// computedRowsNamedBy returns the texts of a record that may be the ids of such rows.
+func (in *incident) computedRowsNamedBy(v *space.View, key lens.Key) (named []string) {
 	if len(in.computedRows) == 0 || !v.Record(key.Table, key.ID).Exists() {
 		return nil
 	}
-	var named []string
 	for _, cell := range in.t.Prune(key.Table, slices.Clone(v.Record(key.Table, key.ID).Cells)) {
 		named = append(named, items.ContentRowIDsIn(cell.Value)...)
 	}
+	return named
+}
+
+// lostRowsAmong returns those of some rows to which an amendment gives other ids.
+func (in *incident) lostRowsAmong(v *space.View, named []string) (lost []model.Unrepaired) {
 	for _, id := range named {
 		for _, source := range in.computedRows {
 			if in.losesRow(v, source, id) {
@@ -50,6 +54,20 @@ func (in *incident) lostRowsOf(v *space.View, key lens.Key) (lost []model.Unrepa
 		}
 	}
 	return lost
+}
+
+// mayLoseRowElsewhere reports whether any of some rows is not of a record in this space, before an amendment. Nothing says which space
+// has it, so it counts as lost. Afterwards it does not, or an id that is right would be listed for ever.
+func (in *incident) mayLoseRowElsewhere(v *space.View, named []string) bool {
+	return in.isForecast && slices.ContainsFunc(named, func(id string) bool {
+		holder, _ := items.SplitRowID(id)
+		for _, version := range in.t.Catalog().Versions() {
+			if slices.ContainsFunc(version.Tables, func(table schema.Table) bool { return v.Record(table.Slot, holder).Exists() }) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // losesRow reports whether a row had its id from a wrong function. If somebody has written its array, the id lasts until that is repaired.

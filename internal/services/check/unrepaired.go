@@ -77,7 +77,11 @@ func (in *incident) unrepaired(r *space.Reader, tables []schema.Slot, from Place
 			for _, entity := range in.strandedBy(v, key) {
 				page.add(v, entity)
 			}
-			for _, row := range in.lostRowsOf(v, key) {
+			named := in.computedRowsNamedBy(v, key)
+			if in.mayLoseRowElsewhere(v, named) {
+				page.add(v, key)
+			}
+			for _, row := range in.lostRowsAmong(v, named) {
 				page.add(v, key)
 				page.addOnce(row)
 			}
