@@ -405,3 +405,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [What an amendment costs a full cluster](a-rollback-under-load.md)
 - [Replaying the writes that follow one which returned out of turn](replays-after-disorder.md)
 - [The law of imports on random schemas](the-law-of-imports-on-random-schemas.md)
+- [Tracing five seeds of the law of a record's life](tracing-five-seeds.md)

@@ -1988,3 +1988,9 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The Expo example dropped its stored draft once the record had gone](expo-example-drops-its-draft.md)
 - [A form brought back a removed item after a rejected save of the same list](form-brings-back-an-item-after-a-rejected-save-of-its-list.md)
 - [A restored SDK form wrote to an entry that it had copied, once the copy had changed](restored-sdk-form-misses-a-copy-that-has-changed.md)
+- [A word that had been cut came back after a restore](cut-word-comes-back-after-a-restore.md)
+- [An amendment left a reference to a computed row of another space naming nothing](reference-to-a-computed-row-of-another-space.md)
+- [A refused edit took effect once the child that broke the rule had gone](refused-edit-passes-once-its-child-has-gone.md)
+- [A removal took the wrong member if a wrong lens needed the whole array](removal-takes-the-wrong-member-if-a-lens-needs-the-whole-array.md)
+- [A restore added to a kept figure what its typist had already counted](restore-adds-what-a-kept-figure-already-had.md)
+- [A restore changed the total that was kept against a clearing](restore-changes-the-total-that-was-kept-against-a-clearing.md)

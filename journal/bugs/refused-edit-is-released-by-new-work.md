@@ -16,4 +16,4 @@
 
 **Second fix.** New work on any other record went unnoticed. A job was closed offline while a photo lacked the caption that a rule demands, somebody added the caption after the restore, and the next return closed the job.
 The leader now notes each record that the rules and the guards read for such an edit, and looks for new work in those too before it applies it. `TestRefusedOfflineWorkIsNotReleasedByNewWorkOnAChild` shows it.
-A child that has been erased or has left the space is no longer there to be read, so its going still lets the edit pass.
+A child that had been erased or had left the space was no longer there to be read, which took [a third fix](refused-edit-passes-once-its-child-has-gone.md).

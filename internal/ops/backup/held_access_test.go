@@ -48,24 +48,47 @@ func TestAHeldMoveIsNotMadeOnceItsTokenHasBeenRevoked(t *testing.T) {
 
 func TestRefusedOfflineWorkIsNotReleasedByNewWorkOnAChild(t *testing.T) {
 	t.Parallel()
-	f := newFirm(t, nil, "office1", "office2")
-	const rules = `{version: 1, rules: [{name: captions, collection: inspections.photos, valid: 'parent.status != "closed" || caption != null'}]}`
-	must.Get(f.PublishRules(f.ctx, model.File{Name: "rules.yaml", Source: rules}))
-	photo := lens.NamedOp{Op: "create", Collection: "inspections.photos", ID: "p", Parent: "job", Set: fields{"url": "a.jpg"}}
-	f.write(north, "erp", model.Edit{Seq: 2, Ops: []lens.NamedOp{photo}})
-	f.sync(f.tabletOf("office1"))
-	f.backup = f.backUp()
-	must.Get(f.tabletOf("office1").Space(north).Update("inspections", "job", fields{"status": "closed"}))
-	must.Get(f.tabletOf("office2").Space(north).Create("inspections", "other", fields{"title": "Valve"}))
-
-	fresh := f.restored(t, "office1")
-	caption := lens.NamedOp{Op: "update", Collection: "inspections.photos", ID: "p", Set: fields{"caption": "The pump"}}
-	if v := fresh.write(north, "desk", model.Edit{Seq: 1, Ops: []lens.NamedOp{caption}})[0]; v.Code != "" {
-		t.Fatal(v.Reason)
+	write := func(f *firm, ops ...lens.NamedOp) {
+		if v := f.write(north, "desk", model.Edit{Seq: 1, Ops: ops})[0]; v.Code != "" {
+			f.t.Fatal(v.Reason)
+		}
 	}
-	fresh.sync(fresh.tabletOf("office2"))
-	if reason := fresh.awaitVerdict(); !strings.Contains(reason, "has changed since") {
-		t.Errorf("the edit gets %q", reason)
+	giveAway := func(f *firm) {
+		write(f, lens.NamedOp{Op: "create", Collection: "inspections", ID: "next", Set: fields{"title": "Tank"}},
+			lens.NamedOp{Op: "update", Collection: "inspections.photos", ID: "p", Parent: "next"})
+	}
+	for name, work := range map[string]func(*firm){
+		"a caption": func(f *firm) {
+			write(f, lens.NamedOp{Op: "update", Collection: "inspections.photos", ID: "p", Set: fields{"caption": "The pump"}})
+		},
+		"an erasure": func(f *firm) {
+			must.Get(f.EraseRecord(f.ctx, north, "inspections.photos", "p", 1, model.Erase{Now: true}))
+		},
+		"another parent": giveAway,
+		"another space": func(f *firm) {
+			giveAway(f)
+			must.Get(f.Move(f.ctx, north, "inspections", "next", 1, south))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFirm(t, nil, "office1", "office2")
+			const rules = `{version: 1, rules: [{name: captions, collection: inspections.photos, valid: 'parent.status != "closed" || caption != null'}]}`
+			must.Get(f.PublishRules(f.ctx, model.File{Name: "rules.yaml", Source: rules}))
+			photo := lens.NamedOp{Op: "create", Collection: "inspections.photos", ID: "p", Parent: "job", Set: fields{"url": "a.jpg"}}
+			f.write(north, "erp", model.Edit{Seq: 2, Ops: []lens.NamedOp{photo}})
+			f.sync(f.tabletOf("office1"))
+			f.backup = f.backUp()
+			must.Get(f.tabletOf("office1").Space(north).Update("inspections", "job", fields{"status": "closed"}))
+			must.Get(f.tabletOf("office2").Space(north).Create("inspections", "other", fields{"title": "Valve"}))
+
+			fresh := f.restored(t, "office1")
+			work(fresh)
+			fresh.sync(fresh.tabletOf("office2"))
+			if reason := fresh.awaitVerdict(); !strings.Contains(reason, "has changed since") {
+				t.Errorf("the edit gets %q", reason)
+			}
+		})
 	}
 }
 

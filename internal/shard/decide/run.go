@@ -50,8 +50,8 @@ type work struct {
 	judge    rules.Judge
 	guarding guarding
 	holding  holding
-	// judgedBy are the records that the rules and the guards have read, if the edit is one that [work.wasRefusedWhilePending].
-	judgedBy []lens.Key
+	// judgedBy is what the rules and the guards have read, if the edit is one that [work.wasRefusedWhilePending].
+	judgedBy grounds
 	// stored is the standing as the work found it.
 	stored standing
 	// historyFloor is what [work.expired] returns, once that has been asked.
