@@ -37,6 +37,23 @@ func TestAFormBringsBackNoItemAfterARejectedSaveOfItsList(t *testing.T) {
 	})
 }
 
+func TestAFormsChangeIsMadeInTheEndAlthoughTwoSavesOfItWereRejected(t *testing.T) {
+	crews(t)("a sum", 1, 1, func(c *crew) {
+		shown, missing := c.job(), lens.NamedOp{Op: "update", Collection: jobs, ID: "none", Set: fields{"notes": "Any"}}
+		save := func(status string, others ...lens.NamedOp) {
+			must.Get(c.hers.Edit(append(others, lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"used": 12.0, "status": status}, Base: shown})...))
+		}
+		save("first", missing)
+		c.sync(c.ana)
+		save("second", missing)
+		save("third")
+		c.sync(c.ana)
+		save("fourth")
+		c.sync(c.ana, c.bo)
+		c.holds(c.his, jobs, "j", fields{"used": 12})
+	})
+}
+
 func TestAnOpenFormKnowsItsSavesAfterAnErasure(t *testing.T) {
 	run := crews(t)
 	for name, erase := range map[string]func(*crew){

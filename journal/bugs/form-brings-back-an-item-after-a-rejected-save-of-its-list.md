@@ -12,4 +12,20 @@
 
 **Test.** `TestAFormBringsBackNoItemAfterARejectedSaveOfItsList` in [erased_forms_test.go](../../client/erased_forms_test.go), and "a rejected save of a list" in [saves-that-did-not-stand.test.js](../../lab/bugs/saves-that-did-not-stand.test.js).
 
-**Cost.** After a rejection, the note of that field has one more digest. Earlier releases ignore it. A save that was made on top of one that is later rejected is still judged by the record, once.
+**Cost.** After a rejection, the note of that field has one more digest. Earlier releases ignore it.
+
+**What we got wrong.** The first version kept the rule that nothing rests on a rejected save which only repeats a value. But after one rejection, a repeat makes the change again. If that was rejected too, a save on top of it passed for whole, and an addition to a sum was never made.
+Random stories found that minutes later. Only the repeat of a whole save is now passed over, and both files have a test of two rejections.
+
+We then played 700 stories of one SDK form with six saves, a third of them rejected, while a colleague removed items:
+
+| Stories | Before | After |
+|---|---|---|
+| A save is refused | 402 | 210 |
+| A removed item is back | 104 | 41 |
+| An item is lost or doubled, or the sum is wrong | 0 | 0 |
+
+No story that had been right went wrong. Seven of the 41 had earlier stopped at a refusal.
+
+**What is open.** A save that was made on top of one that is later rejected is still judged by the record, which cannot tell an item that was never written from one that has been removed: `lab/open/native/form-brings-back-an-item-that-it-added-on-top-of-a-rejected-save.mjs`.
+The notes have the items' digests, so a client could work out which items a standing save has written, and leave those out of the next if the record lacks them. That was not built: it is new logic in both clients, and the SDK has no room for it.

@@ -170,6 +170,18 @@ story("a rejected save of a list brings back no item that has been removed", asy
   assert.deepEqual(await save(8, "Ana", "Bo", "Cy", "Di"), ["Bo", "Cy", "Di"]);
 });
 
+story("a change is made in the end although two saves of it were rejected", async () => {
+  const [w, ana] = await sdkDevice();
+  const shown = ana.s.jobs.get("j");
+  w.publishRules(1, AT_MOST_A_DAY);
+  for (const offline of [[80], [90, 8], [9]]) {
+    ana.off();
+    for (const hours of offline) await ana.s.jobs.update(shown, { hours, stock: 8 });
+    await ana.sync();
+  }
+  assert.equal((await w.get(1, "jobs", "j")).stock, 8);
+});
+
 const LOSSES_OF_NOTES = {
   "another job is erased": (w) => w.cli("erase", "record", SPACE, "jobs", "k", "--version", 1),
   async "later edits fill the history"(_, ana) {

@@ -134,8 +134,8 @@ func savesFrom(all []save, shown uint32) (found []save) {
 }
 
 // changing returns the saves that have changed a field, and that stand or are held, and the Saved of the last that has had no effect.
-// The last of the former is whole unless it may rest on one of the latter. Nothing rests on one that only gave the field the same value
-// again, or that had been rejected by then.
+// The last of the former is whole unless it may rest on one of the latter. Nothing rests on one that only repeated the value of a whole
+// one, or that had been rejected by then.
 func changing(saves []save, path string) (counted []save, rejected uint32, isWhole bool) {
 	isMade := map[uint32]bool{} // a retry has the same note
 	for _, s := range saves {
@@ -143,17 +143,22 @@ func changing(saves []save, path string) (counted []save, rejected uint32, isWho
 			counted, isMade[s.Saved] = append(counted, s), true
 		}
 	}
-	var before *FieldNote
+	var whole *FieldNote // that of the last save, if that is whole or only repeats one that is
 	for _, s := range saves {
 		note, ok := s.Fields[path]
 		if !ok {
 			continue
-		} else if s.counts() {
+		}
+		repeats := whole != nil && whole.Given == note.Given
+		if s.counts() {
 			isWhole = rejected == 0 || rejected == note.After
-		} else if !isMade[s.Saved] && (before == nil || before.Given != note.Given) {
+		} else if !repeats && !isMade[s.Saved] {
 			rejected = s.Saved
 		}
-		before = &note
+		whole = nil
+		if s.counts() && isWhole || !s.counts() && repeats {
+			whole = &note
+		}
 	}
 	return counted, rejected, isWhole
 }

@@ -131,7 +131,7 @@ export const heldEdits = ({ rows, replica }: SpaceView) =>
 /**
  * Finds the saves from some values, and those that have gone on from them, even from one that was rejected. For a path, it returns
  * those that have changed it and that stand or are held, oldest first. The last of them is whole unless it may rest on one that has had
- * no effect. Nothing rests on one that only gave the field the same value again, or that had been rejected by then.
+ * no effect. Nothing rests on one that only repeated the value of a whole one, or that had been rejected by then.
  */
 export function savesFrom(edits: NotedEdit[], shown: string) {
   let [saves, names] = [[] as NotedEdit[], new Set([shown])];
@@ -153,11 +153,13 @@ export function savesFrom(edits: NotedEdit[], shown: string) {
     const counted = all.filter(({ stands, isHeld }) => stands || isHeld);
     const made = new Set(counted.map(({ note }) => note.saved)); // a retry has the same note
     let rejected: string | undefined;
-    let isWhole = true;
+    let [isWhole, isMade] = [true, false];
     all.forEach(({ note, field, stands, isHeld }, i) => {
-      if (stands || isHeld) isWhole = !rejected || rejected === field.after;
-      else if (!made.has(note.saved) && field.given !== all[i - 1]?.field.given)
-        rejected = note.saved;
+      if (stands || isHeld) isMade = isWhole = !rejected || rejected === field.after;
+      else {
+        isMade &&= field.given === all[i - 1].field.given;
+        if (!isMade && !made.has(note.saved)) rejected = note.saved;
+      }
     });
     return { all, counted, isWhole, rejected };
   };
