@@ -2,8 +2,14 @@
 
 **Who found it.** An independent test of the connectors, by a model.
 
-**How it showed.** A technician raised jobs with no status, and marked each as done within half a second. Write-back made the rows, and the column's default came round as the database's own edit. Where that landed just after hers, it won, with a conflict. The script is `lab/open/user/columns-default-replaces-what-a-technician-has-just-typed.mjs`.
+**How it showed.** A technician raised jobs with no status, and marked each as done within half a second. Write-back made the rows, and the column's default came round as the database's own edit. Where that landed just after hers, it won, with a conflict.
 
 **The cause.** Whatever the database makes of a write is sent as a change, and the later of two changes wins.
 
-**It is open.** No fix was tried. The default needs a write that yields to any other, which the HTTP API lacks. To read the record again first would only shorten the race. The source could instead settle such a conflict for her side, if it noted which values had come from defaults.
+**Options.** A write that yields to any other would be exact, but the HTTP API has none, and every node would need it. To read the record again first would only shorten the race.
+
+**The fix** is `internal/ops/source/defaults.go`. Write-back reads what the database has made of a new row's empty columns, in the same transaction. The journal marks the edit that brings just those values. If that wins a conflict, the source keeps the lost side before the batch counts as sent.
+
+**The test** is `TestAColumnsDefaultGivesWayToWhatIsTypedMeanwhile`.
+
+**The cost.** Each edit with defaults takes one more request, for its conflicts. The default shows for a moment, and her device hears of a conflict that then closes. If a rule refuses the source's settlement, the conflict stays. An edit that she makes without having seen the default or the settlement wins, with a needless conflict.

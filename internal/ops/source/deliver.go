@@ -63,6 +63,8 @@ func (r *session) deliver(ctx context.Context, b *batch, meanwhile func() error)
 	group.Go(func() error { return d.post(ctx, bySpace) })
 	if err := group.Wait(); err != nil {
 		return err
+	} else if err := d.withdrawDefaults(ctx); err != nil {
+		return err
 	}
 	return d.settle(ctx)
 }

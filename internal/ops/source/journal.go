@@ -45,6 +45,8 @@ type changedRow struct {
 	ID      string `json:"id"`
 	Was     values `json:"was"`
 	WasHeld bool   `json:"wasHeld,omitempty"`
+	// Defaults are the paths at which the edit only brings those of a new row.
+	Defaults []string `json:"defaults,omitempty"`
 }
 
 func (c *changedRow) key() key { return key{c.Table, c.ID} }

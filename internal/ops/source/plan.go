@@ -452,7 +452,7 @@ func (p *planning) gather(steps []step) {
 			}
 			e.Ops = append(append(e.Ops, op...), ']')
 		}
-		e.Rows = append(e.Rows, changedRow{Table: s.key.table, ID: s.id, Was: s.was, WasHeld: s.wasHeld})
+		e.Rows = append(e.Rows, changedRow{Table: s.key.table, ID: s.id, Was: s.was, WasHeld: s.wasHeld, Defaults: p.shadows[s.key].takeDefaults(s.was)})
 		if parts := p.shadows[s.key].Deferred; len(parts) > 0 {
 			e.Origin, e.Former = parts[0].Batch, parts[0].Places
 		}

@@ -32,7 +32,7 @@ type write struct {
 	columns map[string]*string
 	values  values
 	isMove  bool
-	// texts has all the columns of a row that it removes, or else those that it has written, as the row then has them.
+	// texts has all the columns of a row that it removes, or else those that it has written or filled, as the row then has them.
 	texts map[string]*string
 }
 
@@ -128,7 +128,7 @@ func (r *session) readTexts(ctx context.Context, writes []*write) error {
 				lock = "FOR UPDATE"
 			}
 			for _, c := range t.restorable {
-				if _, isWritten := w.columns[c.name]; isWritten || w.verb == remove {
+				if _, isWritten := w.columns[c.name]; isWritten || w.verb == remove || w.verb == insert && c.path != "" {
 					columns[c.name] = c
 				}
 			}
@@ -326,8 +326,10 @@ func (w *write) shadowAfter(nextBatch int64) *shadow {
 	if maps.Copy(s.Values, w.values); w.isMove {
 		s.Arrived, s.ArrivedIn = w.Space, w.At.Cursor.Epoch
 	}
-	if w.verb == remove && w.Absence != admin.Erased {
+	if s.Defaults = nil; w.verb == remove && w.Absence != admin.Erased {
 		s.Removed = w.texts
+	} else if w.verb == insert {
+		s.noteDefaults(w)
 	}
 	for _, c := range w.table.used {
 		v, isWritten := w.values[c.path]
@@ -335,7 +337,9 @@ func (w *write) shadowAfter(nextBatch int64) *shadow {
 			s.noteDirection(c.path, w.shadow.Values[c.path], v)
 			s.share(func(path string) bool { return path == c.path })
 		}
-		if text := w.texts[c.name]; isWritten && text != nil {
+		if _, isDefault := s.Defaults[c.path]; isDefault {
+			continue
+		} else if text := w.texts[c.name]; isWritten && text != nil {
 			if made, err := c.read(*text, w.zone); err == nil && !c.isSame(v, made, w.zone) {
 				s.Values[c.path] = made
 				s.hold(values{c.path: v}, nextBatch)

@@ -56,6 +56,8 @@ type shadow struct {
 	Falls map[string]bool `json:"falls,omitempty"`
 	// Unshared has the sums whose columns are newer than the record's figure, until either side has taken a figure from the other.
 	Unshared []string `json:"unshared,omitempty"`
+	// Defaults has what the database gave the empty columns of a row that write-back has made, until that has been sent.
+	Defaults values `json:"defaults,omitempty"`
 	// Twins are those that the row had when the stream last brought it. A copy forgets them.
 	Twins []twin `json:"twins,omitempty"`
 	// Removed has every column of a row that write-back has deleted, so that it can be put back whole.
