@@ -7,11 +7,12 @@ So the two laws divide the work: the old one has items that come, go and move, a
 
 **What it demands.** An unchanged cell changes nothing. A changed one is written, with a conflict if and only if it replaces work. A row is bad only for a wrong type or for a change to a deleted record, and then has no effect. The same file again makes no edit. Half of the nights begin with a run that is killed, or with two at once.
 
-**What it found.** [Three faults with formulas](bugs/upsert-drops-cells-of-a-formulas-field.md).
+**What it found.** [Four faults with formulas](bugs/upsert-drops-cells-of-a-formulas-field.md).
 
 **Where the judge was wrong at first.**
 
 - It took any growth of a space's log for a write, but logs also grow after a move or an erasure. It now lists the edits of imports.
 - It took a cell that went from 3 to empty and then to the default for two changes. To empty a cell writes the default, so the second says the same again.
+- It demanded that a deleted record's row be good if an emptied cell's field had its formula's value. That value may also have been written, which a record does not show, so either is allowed there.
 
 **What it leaves out.** An array's item has no default there, because of [an open bug](bugs/upsert-drops-a-cell-that-equals-its-default.md). Formulas read only their own record, and migrations only add and rename fields. The law of recipes has the other steps.

@@ -13,9 +13,12 @@ import (
 )
 
 // followsFormula reports whether a field has a formula, and nobody has written it.
-func (p *plan) followsFormula(stored *node, f *field) bool {
+func (p *plan) followsFormula(stored *node, path string) bool {
+	f := stored.fields[path]
 	if !f.isComputed() {
 		return false
+	} else if slices.Contains(p.it.unsaid[stored.key()].Following, path) { // the history shows a said cell like a write
+		return true
 	}
 	isWritten, err := p.isWritten(p.ctx, p.it.space, stored.key(), f.slot)
 	p.failure = cmp.Or(p.failure, err)
@@ -63,6 +66,19 @@ func (n *node) followers(written []string) (paths []string) {
 		}
 	}
 	return paths
+}
+
+// keepFollowers has a merged row write an unchanged cell if it changes what the field's formula reads, although somebody's edit had
+// already made that give another value. The field would otherwise end with a third, which nobody has entered or seen.
+func (m merger) keepFollowers(merged, given, stored *node) {
+	if len(given.computed) == 0 {
+		return
+	}
+	for _, path := range given.followers(merged.differences(stored)) {
+		if _, isInRow := merged.values[path]; !isInRow && m.followsFormula(stored, path) {
+			merged.values[path], merged.bases[path] = given.values[path], stored.values[path]
+		}
+	}
 }
 
 // toPin returns the computed fields to write although they are as a row has them. If the row takes its record out of sight, that is all

@@ -70,6 +70,7 @@ func (m merger) node(given, base, stored *node) *node {
 		for path := range given.values {
 			m.field(path, merged, given, base, stored)
 		}
+		m.keepFollowers(merged, given, stored)
 	}
 	m.say(merged, merged.said)
 	for _, path := range slices.Sorted(maps.Keys(given.items)) {

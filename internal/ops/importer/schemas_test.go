@@ -177,10 +177,14 @@ func (j *job) hasChanged(c *column) bool {
 	return !wasSaid && c.hasItems() || j.cells[c] != was && (j.cells[c] != nil || was != c.byDefault)
 }
 
-// wouldChange reports whether a row has a changed cell that its deleted record lacks.
-func (f *firm) wouldChange(j *job) bool {
+// mayBeBad reports whether it is right that the row of a deleted record is bad, or that it is not. It must be if it has a changed cell which
+// the record lacks. A record does not show whether a formula's value has also been written, and so whether an emptied cell would change it.
+func (f *firm) mayBeBad(j *job, isBad bool) bool {
 	deleted := must.Get(f.Client.DeletedRecord(f.Context(), j.space, "jobs", j.id, f.Version))
-	return slices.ContainsFunc(f.shown(), func(c *column) bool { return j.hasChanged(c) && !j.shows(c, deleted, f.Version) })
+	return isBad == slices.ContainsFunc(f.shown(), func(c *column) bool {
+		mayBeWritten := c.name == "formula" && j.cells[c] == nil && c.figureIn(deleted, f.Version) != nil
+		return j.hasChanged(c) && (!j.shows(c, deleted, f.Version) || isBad && mayBeWritten)
+	})
 }
 
 // shows reports whether a record is as a changed cell would leave it. An empty one leaves a formula that nobody has replaced.
@@ -203,6 +207,8 @@ func (f *firm) judge(j *job, before, after object) (hasReplaced bool) {
 			hasReplaced, j.isHers[c] = hasReplaced || j.isHers[c], false
 		} else if c.name == "formula" && cell == nil && !j.isHers[c] { // it may follow its input
 			isRight = j.shows(c, after, f.Version)
+		} else if c.name == "formula" && !j.isHers[c] && before["input"] != after["input"] { // a filled cell is written with its input
+			isRight = is == cell
 		}
 		if !isRight {
 			f.Fatalf("the cell of %s in the %s %s went from %v to %v, and the field from %v to %v", j.id, c.name, c.names[f.Version-1], j.said[c], cell, was, is)
@@ -274,7 +280,12 @@ func (f *firm) night() {
 	replaced := map[string]bool{}
 	for i, j := range f.jobs {
 		after := f.read(j, f.Version)
-		if isBad := i == mistaken || j.isDeleted && f.wouldChange(j); isBad != (bad[i] != nil) {
+		isBad := bad[i] != nil
+		isRight := isBad == (i == mistaken)
+		if j.isDeleted && i != mistaken {
+			isRight = f.mayBeBad(j, isBad)
+		}
+		if !isRight {
 			f.Fatalf("the row of %s gave %v", j.id, bad[i])
 		} else if !isBad && !j.isDeleted && !j.isErased {
 			if f.judge(j, before[i], after) {
@@ -321,4 +332,22 @@ func TestNightlyUpsertsKeepTheirRulesOnRandomSchemas(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEmptiedCellLeavesAFormulaThatHadGivenItsValue(t *testing.T) {
+	t.Parallel()
+	client := startNode(t, "{version: 1, steps: [{create: jobs, fields: {input: int}}]}", "{version: 2, steps: [{add: jobs.next, type: int, from: input + 1}]}")
+	d := &desk{T: t, Import: importer.Import{Client: client, Version: 2, Collection: "jobs", Space: firmSpaces[0], NullIsDefault: true}}
+	night := func(input, next any, want float64) {
+		d.run([]object{{"id": "j", "input": input, "next": next}}, true)
+		if record, _, err := client.Record(t.Context(), d.Space, "jobs", "j", 2); err != nil || record["next"] != want {
+			t.Fatalf("the cells %v and %v gave %v, %v", input, next, record, err)
+		}
+	}
+	night(1, nil, 2)
+	night(1, 2, 2)
+	night(1, nil, 2)
+	night(5, nil, 6)
+	d.write(2, lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: object{"next": 9}})
+	night(5, nil, 9)
 }

@@ -113,7 +113,7 @@ func (p *plan) changeField(path string, row, stored *node, op *lens.NamedOp) {
 		if op.Set[path] = nil; !p.keepsFirst(f.list, stored.storedKey(), have) {
 			p.checkDrop(f.list, stored.storedKey())
 		}
-	case given == nil && !row.nulls[path] && (p.it.isUnsaid(stored, path) || p.followsFormula(stored, f)):
+	case given == nil && !row.nulls[path] && (p.it.isUnsaid(stored, path) || p.followsFormula(stored, path)):
 		row.leaveOutEmpty(path) // as for a new record
 		if hasBase && base != nil && !p.it.isUnsaid(stored, path) && row.canSay(path) {
 			p.say(stored, map[string]any{path: nil})

@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os/exec"
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/source"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -98,6 +101,30 @@ func (s *story) source() *source.Source {
 		from.WriteBack = append(from.WriteBack, "sample."+k.field)
 	}
 	return from
+}
+
+// launch runs the source as a process, which stop kills.
+func (s *story) launch() {
+	from := s.source()
+	process := exec.Command(localtest.Binary(s.T), "source", "postgres", "--url", s.front.URL, "--from", s.database, "--version", "1", "--time-zone", from.Zone.String(),
+		"--table", strings.Join(from.Tables, ","), "--space", from.Spaces[0], "--write-back", strings.Join(from.WriteBack, ","))
+	process.Stderr = listener{s.world}
+	must.Do(s, process.Start())
+	s.stop = sync.OnceFunc(func() {
+		_ = process.Process.Kill()
+		if _ = process.Wait(); process.ProcessState.Exited() {
+			s.Error("the source had given up")
+		}
+	})
+	s.Cleanup(s.stop)
+}
+
+// A listener has a world hear what a process says.
+type listener struct{ *world }
+
+func (l listener) Write(text []byte) (int, error) {
+	l.Say(strings.TrimSpace(string(text)))
+	return len(text), nil
 }
 
 // someRow is SQL for the id of a random row. Row j4 is left to [world.passes].
@@ -197,7 +224,7 @@ func (s *story) play(turns int) {
 			if roll == 99 {
 				s.trimLog("d1:a")
 			}
-			s.stop = s.follow(s.source())
+			s.launch()
 		}
 	}
 }
@@ -276,7 +303,7 @@ func TestAtRestEachRowAgreesWithItsRecordOrIsListed(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &story{world: newWorld(t, func(config *node.Config) { config.LogBytes = 1 }), dice: rand.New(rand.NewPCG(seed, 2)), entered: map[string][]int{}}
 			s.setUp()
-			s.stop = s.follow(s.source())
+			s.launch()
 			s.hears("following")
 			s.tablets = []*client.Client{s.device(1), s.device(1), s.device(1)}
 			s.play(100)

@@ -116,18 +116,22 @@ func (i *importedSpace) noteUnsaid(table *schema.Table, id, stored string, value
 	if table.Source != nil {
 		unsaid.Collection = table.Collection()
 	}
+	present := base.Record
 	if !base.IsAll {
-		unsaid.Covered = s.covered(table, base.Record, s.Record(table.Slot, stored))
+		present = s.Record(table.Slot, stored)
+		unsaid.Covered = s.covered(table, base.Record, present)
 	}
 	for _, f := range table.Fields {
 		slot := s.t.Slot(f.Slot)
 		says := func(c lens.Cell) bool { return !c.Fill && s.t.Slot(c.Slot) != nil && s.t.Slot(c.Slot).Sets(slot) }
 		if v, _ := lens.LookUp(values, f.Path); v != nil && !slices.ContainsFunc(base.Cells, says) && !slices.Contains(s.t.Catalog().Erased(), f.Slot) {
 			unsaid.Paths = append(unsaid.Paths, f.Path)
+		} else if present != nil && slot.IsStarted() && slices.ContainsFunc(base.Cells, says) && !slices.ContainsFunc(present.Cells, says) {
+			unsaid.Following = append(unsaid.Following, f.Path)
 		}
 	}
-	if unsaid.Borrowed || unsaid.Paths != nil || unsaid.Covered != nil {
-		s.use(weigh(id) + weigh(strings.Join(slices.Concat(unsaid.Paths, unsaid.Covered), "")))
+	if unsaid.Borrowed || unsaid.Paths != nil || unsaid.Covered != nil || unsaid.Following != nil {
+		s.use(weigh(id) + weigh(strings.Join(slices.Concat(unsaid.Paths, unsaid.Covered, unsaid.Following), "")))
 		i.unsaid = append(i.unsaid, unsaid)
 	}
 	for _, list := range s.t.Catalog().Version(s.Version).ListsOf(table) {

@@ -64,6 +64,8 @@ type Unsaid struct {
 	Sure bool `json:"sure,omitempty"`
 	// Covered are the paths of the fields whose values in the base and in the record look alike in this version, and differ in another.
 	Covered []string `json:"covered,omitempty"`
+	// Following are the paths of the fields that still follow their formulas, although a row has said their values.
+	Following []string `json:"following,omitempty"`
 	// Borrowed says that the whole base is from the imports of other subjects.
 	Borrowed bool `json:"borrowed,omitempty"`
 }
