@@ -36,10 +36,14 @@ func (res *Resolver) Follow(h Head, steps iter.Seq2[*lens.Step, uint64]) Head {
 // unknownEdit may follow a rejection. A step that asks which is left to [Resolver.Decide].
 var unknownEdit = &Edit{FollowsRejection: func(int, schema.Slot) bool { return true }}
 
+// RecentConflicts returns the open conflicts that a record has gained from a position on, oldest first, or nil if it cannot tell.
+// It may leave out those between two different ops.
+type RecentConflicts func(from uint64) []lens.Conflict
+
 // DecideOnHeads gives the effect that [Resolver.Decide] would give an update of a record that is in sight and needs no repair. Each of
 // the op's writes is to another field, whose head has its index. It appends the heads after the op to a list. It declines, and changes
-// nothing, if the result depends on more than the heads, or is more than an effect.
-func (res *Resolver) DecideOnHeads(after, heads []Head, op *lens.Op, stamp lens.Stamp) (_ lens.Effect, _ []Head, ok bool) {
+// nothing, if the result depends on more than the heads and the recent conflicts, or is more than an effect. recent may be nil.
+func (res *Resolver) DecideOnHeads(after, heads []Head, op *lens.Op, stamp lens.Stamp, recent RecentConflicts) (_ lens.Effect, _ []Head, ok bool) {
 	for i := range op.Writes {
 		if !heads[i].has(op.Writes[i].Slot) {
 			panic(fmt.Sprintf("a write to slot %d was given the head of slot %d", op.Writes[i].Slot, heads[i].slot.ID))
@@ -51,6 +55,7 @@ func (res *Resolver) DecideOnHeads(after, heads []Head, op *lens.Op, stamp lens.
 	defer w.release()
 	w.join(heads)
 	s := w.begin(res, op, stamp)
+	s.recent = recent
 	if s.run(); s.note.encode() != "" || s.decision.out.Stray || s.readsBeyondHeads {
 		return lens.Effect{}, after, false
 	}

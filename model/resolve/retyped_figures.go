@@ -13,6 +13,7 @@ import (
 // A retypedFigure is what an op has typed into a sum.
 type retypedFigure struct {
 	op   lens.OpKey
+	at   uint64 // the op's position
 	slot schema.Slot
 }
 
@@ -27,10 +28,21 @@ func (s *step) retypes(c lens.Conflict) bool {
 // closeRetyped closes those conflicts.
 func (s *step) closeRetyped() {
 	for i := 0; s.record != nil && i < len(s.retyped); i++ {
-		s.readsBeyondHeads = true
-		op := s.retyped[i].op
-		if c := s.conflict(lens.ConflictID{Kind: lens.Overwrite, Lost: op, Won: op}); c != nil && s.retypes(*c) {
+		if c := s.conflictOver(s.retyped[i]); c != nil && s.retypes(*c) {
 			s.close(c.ID())
 		}
 	}
+}
+
+// conflictOver returns the open conflict that offers a figure, or nil. A step on heads knows at most the recent conflicts, so it can
+// go on only if it finds one.
+func (s *step) conflictOver(figure retypedFigure) *lens.Conflict {
+	id := lens.ConflictID{Kind: lens.Overwrite, Lost: figure.op, Won: figure.op}
+	if s.recent == nil {
+		s.readsBeyondHeads = true
+		return s.conflict(id)
+	}
+	c := lastConflict(s.recent(figure.at), id)
+	s.readsBeyondHeads = s.readsBeyondHeads || c == nil
+	return c
 }

@@ -126,8 +126,12 @@ func (s *step) cellsIfWon(c *lens.Conflict) []lens.Cell {
 
 // conflict returns an open conflict of the step's record, or nil.
 func (s *step) conflict(id lens.ConflictID) *lens.Conflict {
-	for i := range slices.Backward(s.record.Conflicts) {
-		if c := &s.record.Conflicts[i]; c.ID() == id {
+	return lastConflict(s.record.Conflicts, id)
+}
+
+func lastConflict(conflicts []lens.Conflict, id lens.ConflictID) *lens.Conflict {
+	for i := range slices.Backward(conflicts) {
+		if c := &conflicts[i]; c.ID() == id {
 			return c
 		}
 	}

@@ -97,7 +97,7 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 			s.overRaces = append(s.overRaces, c)
 		}
 		if loss.Retypes != nil {
-			s.retyped = append(s.retyped, retypedFigure{loss.Retypes.Op, w.Slot})
+			s.retyped = append(s.retyped, retypedFigure{loss.Retypes.Op, loss.Retypes.Position, w.Slot})
 		}
 	}
 	if lost = append(lost, rivalries...); len(lost) > 0 {

@@ -54,5 +54,9 @@ func (w *work) isOutOfReach(key lens.Key) bool {
 
 // mayMeanExpiredParent reports whether an op is so old that a parent which it names may have expired, and left its id to another.
 func (w *work) mayMeanExpiredParent(op *lens.Op) bool {
-	return len(w.tx.Translator().BoundAbove(op.Table)) > 0 && op.Seen.Cursor.Position != 0 && op.Seen.Cursor.Position < w.expired()
+	read := op.Seen.Cursor.Position
+	if len(w.tx.Translator().BoundAbove(op.Table)) == 0 || read == 0 || read >= w.expired() {
+		return false
+	}
+	return slices.ContainsFunc(w.resolver.ParentsByID(op), func(parent lens.Key) bool { return !w.marks.WasCreatedBy(parent, read) })
 }

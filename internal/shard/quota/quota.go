@@ -119,15 +119,20 @@ func (q *Quotas) Conflicts() uint64 {
 	return 2 * max(q.Record, Default.Record)
 }
 
-// ConflictsFull returns the rejection of an op on a record with some conflicts, or nil if they leave room.
-func (q *Quotas) ConflictsFull(id string, conflicts []lens.Conflict) *lens.Error {
+// OfConflicts returns how many bytes some conflicts count for.
+func OfConflicts(conflicts []lens.Conflict) uint64 {
 	bytes := uint64(len(conflicts)) * ConflictBytes
 	for i := range conflicts {
 		for _, set := range slices.Concat(conflicts[i].Lost.Sets, conflicts[i].Won.Sets) {
 			bytes += uint64(len(set.Value))
 		}
 	}
-	if !Reaches(bytes, q.Conflicts()) {
+	return bytes
+}
+
+// ConflictsFull returns the rejection of an op on a record with some conflicts, or nil if they leave room.
+func (q *Quotas) ConflictsFull(id string, conflicts []lens.Conflict) *lens.Error {
+	if !Reaches(OfConflicts(conflicts), q.Conflicts()) {
 		return nil
 	}
 	return exceeded("the open conflicts of record %.60q hold their quota of %d bytes; settle some of them", id, q.Conflicts())

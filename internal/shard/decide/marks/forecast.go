@@ -271,7 +271,7 @@ func (f *forecast) step(t *tail) (goesOn bool) {
 	_ = t.edit.Decode(write.body) // it has been decoded before
 	op := t.edit.Ops[0]
 	op.Writes, op.Needs, op.Parents, op.Ties = op.Writes[write.index:write.index+1], lens.OpKey{}, nil, nil
-	if write.effect, f.heads, ok = w.resolver.DecideOnHeads(nil, f.heads, &op, write.stamp.Of(&op, 0)); !ok {
+	if write.effect, f.heads, ok = w.resolver.DecideOnHeads(nil, f.heads, &op, write.stamp.Of(&op, 0), nil); !ok {
 		return false
 	}
 	write.after = f.heads[0]

@@ -244,7 +244,9 @@ func (v *view) decideOnHeads(n uint32, index int, writes []lens.Write) (_ lens.E
 		before, v.staged = append(before, h.Head), append(v.staged, stagedHead{head: h, name: name})
 	}
 	op.Writes, op.Needs, op.Parents, op.Ties = writes, lens.OpKey{}, nil, nil
-	effect, after, ok := v.layout.resolver.DecideOnHeads(make([]resolve.Head, 0, 4), before, &op, v.stamp.Of(&op, index))
+	s := v.Space // so that the view stays on the stack
+	recent := func(from uint64) []lens.Conflict { return s.recentConflicts(n, from) }
+	effect, after, ok := v.layout.resolver.DecideOnHeads(make([]resolve.Head, 0, 4), before, &op, v.stamp.Of(&op, index), recent)
 	for i := range after {
 		v.staged[first+i].next = after[i]
 	}

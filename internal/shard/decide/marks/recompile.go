@@ -103,7 +103,7 @@ func (l *Layout) keepsFieldsOf(earlier *Layout) bool {
 // keepOnlyTail makes the marks what a new leader has once it has read the tail.
 func (s *Space) keepOnlyTail() {
 	kept := newSpace(s.folded)
-	kept.layout, kept.last, kept.steps, kept.births, kept.derived = s.layout, s.last, s.steps, s.births, s.derived
+	kept.layout, kept.last, kept.steps, kept.births, kept.derived, kept.opened = s.layout, s.last, s.steps, s.births, s.derived, s.opened
 	kept.records, kept.buckets, kept.ids, kept.tail = s.records, s.buckets, s.ids, s.tail
 	for i, r := range kept.records {
 		kept.records[i] = record{hash: r.hash, table: r.table, id: r.id, lastStep: r.lastStep}
