@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // The full steps read a record whole, and that of a crowd has megabytes of history and conflicts. So a crowd's ordinary edits must not take them.
@@ -85,6 +86,43 @@ func TestARecordIsReadOnlyOnceForTheQuotaOfItsConflicts(t *testing.T) {
 		c.Fold(crew)
 	}
 	c.expect(opened(), first)
+}
+
+func TestABusySumIsNotDerivedAgainAfterItsHistoryIsTrimmed(t *testing.T) {
+	c := newCrowdOnAJob(t)
+	add := func() (derived int) {
+		d := c.waiting[0]
+		c.waiting = c.waiting[1:]
+		d.push(d.edit(count(len(c.waiting) + 1)))
+		c.withMarks(func(s *marks.Space) { derived = s.Derived() })
+		return derived
+	}
+	for range 4 {
+		add()
+	}
+	before := add()
+	c.Fold(crew)
+	trimBoth(c.rig, &fullSteps{}, 4)
+	c.expect(add(), before)
+}
+
+func TestATrimLeavesTheStoredConflictsAlone(t *testing.T) {
+	c := newCrowdOnAJob(t)
+	for _, title := range []string{"Pump", "Valve", "Boiler"} {
+		c.write("title", title)
+		c.Fold(crew)
+	}
+	stored := func() (parts []wire.Packed, all []lens.Conflict) {
+		c.View(crew, func(v *space.View) {
+			parts, all = v.Page(c.key("j")).ConflictsFor("tablet 7's tablet"), v.Conflicts(c.key("j"))
+		})
+		return parts, all
+	}
+	parts, all := stored()
+	c.expect(len(parts), 2) // each fold has added a layer
+	trimBoth(c.rig, &fullSteps{}, c.head())
+	partsAfter, allAfter := stored()
+	c.expect([]any{partsAfter, allAfter}, []any{parts, all})
 }
 
 // Folds, trims and writes to other fields come between a device's figures. The bound on the record's conflicts must never be too low.
