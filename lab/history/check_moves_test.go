@@ -233,3 +233,19 @@ func TestAnIDIsKeptOnlyForAnotherSpacesChild(t *testing.T) {
 		}
 	}
 }
+
+// A device that has read nothing of a space cannot say a record's home, so the space does. One that has read the record must.
+func TestOnlyADeviceWithNoCopyMayLeaveAHomeUnsaid(t *testing.T) {
+	for _, c := range []struct {
+		seen uint64
+		home string
+		isOK bool
+	}{{0, north, true}, {0, "", false}, {4, north, false}} {
+		s := newJourney(t)
+		s.edit("blind", EditID{east, "ed", 9, 1}, 1, Op{Op: "update", ID: "i1", Set: fields{"title": "Pump"}}, 7, c.seen, 600, 700)
+		s.log["blind"].ops[0].Home, s.events["east audit"].Audit.Head = c.home, 7
+		if report := s.check(t, 1); report.OK() != c.isOK {
+			t.Errorf("%+v: %s", c, report)
+		}
+	}
+}

@@ -27,7 +27,7 @@ func (r *replay) checkDecision(p *place, logged []lens.Op) {
 	}
 	ops := asked
 	if e.Launch != 0 {
-		ops = e.made()
+		ops = r.withUnsaidHomes(p, e.made())
 	}
 	var grounds, excuses []lens.Code
 	if e.Expect != "" {
@@ -147,11 +147,28 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 	return grounds, excuses
 }
 
-// means reports whether an address in the edit at a place is that of a record with its id. A program gives only ids, which
-// mean what they then did in the space that it wrote to.
+// means reports whether an address in the edit at a place is that of a record with its id. A program gives only ids.
 func (r *replay) means(p *place, a lens.Address, record *lens.Record) bool {
-	return cmp.Or(record.Home, p.In) == cmp.Or(a.Home, p.Space) ||
-		p.Launch == 0 && (p.In == p.Space || r.lastCrossing(a.Key, p.Space, p.Position).place != nil)
+	return cmp.Or(record.Home, p.In) == cmp.Or(a.Home, p.Space) || p.Launch == 0 && r.meansByID(p, a.Key)
+}
+
+// meansByID reports whether an id alone stands for the record that has it here. It means what it then did in the space that was written to.
+func (r *replay) meansByID(p *place, key lens.Key) bool {
+	return p.In == p.Space || r.lastCrossing(key, p.Space, p.Position).place != nil
+}
+
+// withUnsaidHomes returns a device's ops, with the homes of the records that it has named by their ids alone, for want of a copy.
+func (r *replay) withUnsaidHomes(p *place, made []lens.Op) []lens.Op {
+	ops := slices.Clone(made)
+	for i := range ops {
+		op, record := &ops[i], r.record(ops[i].Key)
+		isCreated := slices.ContainsFunc(made, func(other lens.Op) bool { return other.Create && other.Key == op.Key })
+		isUnsaid := op.Home == "" && op.Seen.Cursor.Position == 0 && op.Needs.IsZero() && !isCreated
+		if isUnsaid && record != nil && r.meansByID(p, op.Key) {
+			op.Home = cmp.Or(record.Home, p.In)
+		}
+	}
+	return ops
 }
 
 // hasAll reports whether the log has, in order, each op that a user asked for, with each value that the record did not show already.

@@ -1,0 +1,13 @@
+# The fault suite blamed a space for supplying a record's home
+
+**Found by** a model, which ran `fleet faults --moves` to study [late edits between distant zones](late-edits-across-distant-zones-crawl.md).
+
+**How it showed.** All three runs failed P3, with 33 to 187 edits that were "applied and should have been rejected as `record_missing`". Each was an update by a device that had read nothing of its space yet, to a record that had moved there.
+
+**Cause.** The judge was out of date. Such a device cannot know the record's home, and since "Supply the home of a record that a device names but lacks" the space says it. The judge still took no home to mean the edit's own space.
+
+**Fix.** The judge works out that home from its own replay, by the rule that it has for programs, and only for an op with no cursor whose record the edit does not create. All other checks then run on that op. So the logged op must have exactly that home, and a rejection of it as missing is now a violation.
+
+**Test.** `TestOnlyADeviceWithNoCopyMayLeaveAHomeUnsaid` in `lab/history`. The seed that had failed passes, and so do the next two.
+
+**Cost.** None. The product has not changed.
