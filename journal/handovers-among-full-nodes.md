@@ -137,3 +137,13 @@ The typical return of those national runs took 5 and 100 s. In the migration's r
 **Live edits still wait for seconds on a full node.** Its goroutines show 370 to 570 rounds in line at the leader's turnstile, in their order of arrival, while backlogs go on taking their share. To hold backlogs back while that line is long was not tried. It would slow returns, and an overload of live edits turns into backlogs, which are then the cheapest work.
 
 At a small size it barely shows. On a busy machine, three nodes that shared a core had an ack p99 of 268 ms beside backlogs that overloaded them, and 47 ms without. With five times the live edits they had 1.7 s, but 1.3 s with no backlogs at all.
+
+**To hold backlogs back was tried later, and gained too little to tell.** A backlog keeps its core for only 20 ms while it waits in that line, so a long line lets more backlogs in. "Try keeping a backlog's core while it waits in line" lengthens that term by twice the line's delay. These are three runs of [the script](../lab/open/limits/live-edits-wait-beside-backlogs-on-a-full-node.mjs) each, side by side on a quiet machine.
+
+| | As it is | With the longer term |
+|---|---|---|
+| Live acks at p99, in ms | 528, 518, 459 | 457, 459, 494 |
+| Seconds until the backlogs had drained | 67, 64, 65 | 63, 65, 62 |
+
+The ranges overlap, so we removed it. This size hardly has such a line, and it was not tried at full size.
+**In all six runs the worst acks came when the backlogs had nearly ended:** a p99 of 0.8 to 1.25 s in the last 15 s, against 0.2 to 0.7 s before. That is when the folds which the storm had put off begin. We have not traced which of their steps keeps the core, and would look there first.
