@@ -70,16 +70,6 @@ func (t *Turnstile) waiting() int {
 	return len(t.line)
 }
 
-// Delay returns for how long the first in line has waited, if ranks are those of [Arrival].
-func (t *Turnstile) Delay() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.line) == 0 {
-		return 0
-	}
-	return time.Duration(Arrival() - t.line[0].rank)
-}
-
 var origin = time.Now()
 
 // Arrival returns the rank by which waiters go in the order of their arrival.

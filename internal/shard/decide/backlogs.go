@@ -41,7 +41,6 @@ func (b *backlogs) inOrder(ctx context.Context, q *Request, p *plan, do doer) (d
 			if err := lease.Await(ctx, rank, readyTerm); err != nil {
 				return err
 			}
-			lease.Hold(readyTerm + 2*lead.Delay())
 		}
 		b.begun.add(p.spaces[0], 1)
 		defer b.begun.add(p.spaces[0], -1)

@@ -32,9 +32,6 @@ const (
 // computing paces rounds, since thousands of spaces may have work at once.
 var computing = pause.Turnstile{Slice: 8 * time.Millisecond, PerCore: 4}
 
-// Delay returns about how long work must wait for its turn on this node, if its spaces are free.
-func Delay() time.Duration { return computing.Delay() }
-
 // A round runs the jobs that have waited for some spaces, with one transaction on each space, and commits those together.
 // It holds the spaces until it knows what has become of that, or until it is in flight.
 type round struct {
