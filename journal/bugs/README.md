@@ -1994,3 +1994,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A removal took the wrong member if a wrong lens needed the whole array](removal-takes-the-wrong-member-if-a-lens-needs-the-whole-array.md)
 - [A restore added to a kept figure what its typist had already counted](restore-adds-what-a-kept-figure-already-had.md)
 - [A restore changed the total that was kept against a clearing](restore-changes-the-total-that-was-kept-against-a-clearing.md)
+- [A crowd's ordinary edits made its leader read whole records](crowds-edits-read-whole-records.md)
+- [The fault suite blamed a space for supplying a record's home](fault-suite-refuses-a-supplied-home.md)

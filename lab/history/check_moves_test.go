@@ -242,7 +242,7 @@ func TestOnlyADeviceWithNoCopyMayLeaveAHomeUnsaid(t *testing.T) {
 		isOK bool
 	}{{0, north, true}, {0, "", false}, {4, north, false}} {
 		s := newJourney(t)
-		s.edit("blind", EditID{east, "ed", 9, 1}, 1, Op{Op: "update", ID: "i1", Set: fields{"title": "Pump"}}, 7, c.seen, 600, 700)
+		s.edit("blind", EditID{east, "ed", 9, 1}, 1, Op{Op: "update", ID: "i1", Set: fields{"title": "Valve"}}, 7, c.seen, 600, 700)
 		s.log["blind"].ops[0].Home, s.events["east audit"].Audit.Head = c.home, 7
 		if report := s.check(t, 1); report.OK() != c.isOK {
 			t.Errorf("%+v: %s", c, report)
