@@ -1996,3 +1996,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore changed the total that was kept against a clearing](restore-changes-the-total-that-was-kept-against-a-clearing.md)
 - [A crowd's ordinary edits made its leader read whole records](crowds-edits-read-whole-records.md)
 - [The fault suite blamed a space for supplying a record's home](fault-suite-refuses-a-supplied-home.md)
+- [A restore or a recovery brought an erased job's values back in its former space](erased-job-comes-back-in-its-former-space.md)

@@ -143,3 +143,26 @@ func TestAnEditToALostChildIsErasedWithTheParentThatItsDeviceSaw(t *testing.T) {
 		t.Error("its value has outlived the erasure")
 	}
 }
+
+// The job's present space has its erasure, and says that it has told the former one, which is put back to before that.
+func TestARestoreErasesAMovedJobInASpaceThatHasLostItsErasure(t *testing.T) {
+	t.Parallel()
+	spaces := oneOnEachShard(2, "crew")
+	old := start(t, local.Config{Shards: 2, Migrations: migrations})
+	old.write(spaces[0], "ana", edit(1, "create", "x", fields{"title": "Secret"}), edit(2, "create", "y", fields{"title": "Pump"}))
+	for _, id := range []string{"x", "y"} {
+		must.Get(old.Move(old.ctx, spaces[0], "inspections", id, 1, spaces[1]))
+	}
+	moved := old.backUpTo()
+	must.Get(old.EraseRecord(old.ctx, spaces[1], "inspections", "x", 1, model.Erase{}))
+	erased := old.backUpTo()
+
+	s := start(t, local.Config{Shards: 2})
+	end := s.importTorn(moved, erased)
+	for _, end.Erasing = range []bool{true, false} {
+		must.Do(t, s.FinishRestore(s.ctx, end))
+	}
+	if log := string(s.output("log")); strings.Contains(log, "Secret") || !strings.Contains(log, "Pump") {
+		t.Errorf("the log is\n%s", log)
+	}
+}

@@ -24,11 +24,16 @@ func (s *site) backUpTo() string {
 
 // restoreTorn takes each shard from a backup of its own, which is what an unsafe recovery can leave. The last has the catalog.
 func (s *site) restoreTorn(dirs ...string) {
+	must.Do(s.t, s.FinishRestore(s.ctx, s.importTorn(dirs...)))
+}
+
+// importTorn returns what ends such a restore.
+func (s *site) importTorn(dirs ...string) model.RestoreEnd {
 	must.Get(s.BeginRestore(s.ctx, "torn", model.BackupFormat, len(dirs)))
 	for part, dir := range dirs {
 		must.Do(s.t, s.RestorePart(s.ctx, "torn", part, filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))))
 	}
-	must.Do(s.t, s.FinishRestore(s.ctx, model.RestoreEnd{Backup: "torn", Catalog: must.Get(backup.Open(dirs[len(dirs)-1])).Catalog}))
+	return model.RestoreEnd{Backup: "torn", Catalog: must.Get(backup.Open(dirs[len(dirs)-1])).Catalog}
 }
 
 // oneOnEachShard returns a space of a name for each shard.

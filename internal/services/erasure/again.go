@@ -186,6 +186,9 @@ var readUnclean = query.Read[struct{}, []string]{Name: "unclean spaces", Run: fu
 
 // Clean returns once no space shows an erased value. A restore needs that, since it may bring in a field's erasure that no space has had.
 func (e *Eraser) Clean(ctx context.Context) error {
+	if err := e.retell(ctx); err != nil {
+		return err
+	}
 	var shards errgroup.Group
 	for shard := range uint32(e.Shards.Count()) {
 		shards.Go(func() error {

@@ -77,6 +77,7 @@ func New(config Config) *Eraser {
 	})
 	orderMethod.Handle(e.Leader, e.takeOrder)
 	markMethod.Handle(e.Leader, e.takeNotice)
+	retellMethod.Handle(e.Leader, e.tellAgain)
 	holdsBackMethod.Handle(e.Leader, func(_ context.Context, shard uint32, _ struct{}) (bool, error) {
 		return e.Cluster.HoldsBack(shard), nil
 	})

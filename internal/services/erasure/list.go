@@ -20,7 +20,7 @@ import (
 )
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{readHolders, readGivers, readList, readFamily, readUnmoved, readUnclean, readLeftovers, readHasErased, readHoldsFiles}
+var Reads = []query.Runner{readHolders, readGivers, readList, readFamily, readUnmoved, readUnclean, readLeftovers, readHasErased, readHoldsFiles, readErasedSeats, readUnmarked}
 
 // listedAtOnce is about how many records a page of the list has.
 const listedAtOnce = 4096

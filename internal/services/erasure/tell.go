@@ -49,7 +49,12 @@ func decodeAddresses(encoded []byte) []lens.Address {
 }
 
 // readHolders returns a notice for each space of a shard that has a row for any of some addresses.
-var readHolders = query.Read[[]byte, []notice]{Name: "holders", Run: func(r *space.Reader, encoded []byte) (found []notice, _ error) {
+var readHolders = query.Read[[]byte, []notice]{Name: "holders", Run: func(r *space.Reader, encoded []byte) ([]notice, error) {
+	return holdersIn(r, encoded, false), nil
+}}
+
+// holdersIn answers that. With onlyUnmarked it passes over the rows that say they are erased.
+func holdersIn(r *space.Reader, encoded []byte, onlyUnmarked bool) (found []notice) {
 	addresses, isWanted := decodeAddresses(encoded), map[lens.Address]bool{}
 	isConverted := map[lens.Key]bool{}
 	for _, a := range addresses {
@@ -60,6 +65,9 @@ var readHolders = query.Read[[]byte, []notice]{Name: "holders", Run: func(r *spa
 		v := r.Space(name)
 		look := func(key lens.Key, seats seat.Seats) {
 			for _, s := range seats {
+				if onlyUnmarked && s.Erased {
+					continue
+				}
 				isDoubted := isConverted[key] && seat.IsConverted(s.Home) && !s.IsHere() // see [seat.Renamed]
 				if a := (lens.Address{Key: key, Home: cmp.Or(s.Home, name)}); isWanted[a] || isDoubted && s.Erased {
 					held = append(held, a)
@@ -84,8 +92,8 @@ var readHolders = query.Read[[]byte, []notice]{Name: "holders", Run: func(r *spa
 			found = append(found, notice{Space: name, Addresses: encodeAddresses(doubted), OnlyWatch: true})
 		}
 	}
-	return found, nil
-}}
+	return found
+}
 
 // holdersOf asks every shard about some addresses, which name their homes. One that fails holds up no other.
 func (e *Eraser) holdersOf(ctx context.Context, addresses []lens.Address) (all []notice, failure error) {
