@@ -135,3 +135,21 @@ func TestADeviceIsKnownToFollowASpaceWhileItIsStillConnected(t *testing.T) {
 		return fmt.Sprint(!absent.Latest("north:crew").IsZero())
 	})
 }
+
+// A download that took longer than it may wait says nothing either way.
+func TestADeviceIsKnownToFollowASpaceBeforeItsFirstDownloadEnds(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startOperated(t, 1)
+	for i := range 5 {
+		name, d := fmt.Sprint("north:crew-", i), nodes[0].dial(t, hello(fmt.Sprint("d", i, ":north"), 1))
+		await[*wire.Welcome](d)
+		began := time.Now()
+		d.send(&wire.Follow{Space: name})
+		await[*wire.CaughtUp](d)
+		hasWaitedInVain := time.Since(began) >= presence.HurryWait
+		absent := must.Get(presence.AbsentSince(t.Context(), nodes[0].Shards, time.Now().Add(time.Hour)))
+		if absent.Latest(name).IsZero() && !hasWaitedInVain {
+			t.Fatalf("device %d has its copy, and the census lacks that", i)
+		}
+	}
+}

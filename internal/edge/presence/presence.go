@@ -1,7 +1,7 @@
 // Package presence remembers how each device stood when it was last seen, so that an operator knows why one
 // is not syncing, and whom a retirement would shut out.
 //
-// A sighting can be made again: the device will say Hello again. So no device ever waits for one.
+// A sighting can be made again: the device will say Hello again. So only a first download waits for one, and not for long.
 // A node gathers them in memory and sends them to their homes in batches, and drops them if it must. They are
 // read for reports to an operator, and to keep the files that an absent device may name (absence.go).
 package presence
@@ -45,7 +45,7 @@ type Recorder struct {
 	cluster Cluster
 	store   Store
 
-	unverified, batches *rate.Limiter
+	unverified, batches, hurried *rate.Limiter
 
 	sending [census.MaxHomes]sync.Mutex // held while a batch is on its way
 
@@ -62,7 +62,7 @@ type device struct {
 // New returns a recorder. It needs [Recorder.Run].
 func New(cluster Cluster, store Store) *Recorder {
 	r := &Recorder{cluster: cluster, store: store, unverified: rate.NewLimiter(unverifiedPerSecond, unverifiedBurst)}
-	r.batches = rate.NewLimiter(batchesPerSecond, batchBurst)
+	r.batches, r.hurried = rate.NewLimiter(batchesPerSecond, batchBurst), rate.NewLimiter(batchesPerSecond, batchBurst)
 	for home := range r.waiting {
 		r.waiting[home] = map[device]census.Sighting{}
 	}
@@ -76,6 +76,26 @@ func (r *Recorder) Saw(s census.Sighting) {
 	if !s.Unverified || r.unverified.Allow() {
 		r.keep(s.Home(r.cluster.Identity().FirstShards), s)
 	}
+}
+
+// HurryWait is how long a download waits for its device's sighting.
+const HurryWait = time.Second
+
+// Hurry stores a device's queued sighting at once. The context that it returns ends when it has, or after [HurryWait].
+// In a storm it does nothing, and returns one that has ended.
+func (r *Recorder) Hurry(author string) context.Context {
+	stored, done := context.WithTimeout(context.Background(), HurryWait)
+	if !r.hurried.Allow() {
+		done()
+		return stored
+	}
+	home := (&census.Sighting{Author: author}).Home(r.cluster.Identity().FirstShards)
+	go func() {
+		defer done()
+		for r.flush(stored, home) {
+		}
+	}()
+	return stored
 }
 
 // keep queues a sighting, or joins it with the one of its device that is waiting.
