@@ -30,6 +30,7 @@ func (c *Client) SubmitInTurns(s Submission, turn Turn) ([]wire.Outcome, error) 
 	if err := checkNumbers(s.Runs); err != nil {
 		return nil, err
 	}
+	c.payBefore(context.Background(), &s)
 	k := carrier{Client: c, Submission: &s, rest: s.Runs}
 	err := k.takeTurn(turn, func() bool { return false })
 	began, unhindered := time.Now(), time.Now()

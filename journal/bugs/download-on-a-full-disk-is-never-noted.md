@@ -1,0 +1,17 @@
+# A download from a nearly full disk was never noted, so its user's work was refused
+
+**Who found it.** An independent test of the guard of tenure, by a model. Release 0.4 has it for a record that moves to another space.
+
+**How it showed.** A node's disk was nearly full, so writes waited and reads went on. Ana's new tablet downloaded her part. The operator restarted the node with more room. Her job was given to Bo, and her offline work was refused, as that of somebody who had never held it.
+
+**The cause.** A space notes each reader's meeting and leases by a commit. If that failed, only her next download tried again, and she made none.
+
+**The fix.** A node owes such a note until its shard has stored it. It keeps those in `owed-notes.json`, for which a nearly full disk has room, and tries again each second. Before it passes on a subject's edits, it delivers her notes. A note has the position of its download, so it says the same however late it is.
+
+Three other designs were considered. To let notes use the disk's reserve would help a disk that is low, but not one that is full, whose followers store nothing. To make first downloads wait would end the promise that reads go on. To believe the device would undo the guard.
+
+**The test** is `TestADownloadThatItsShardCouldNotNoteStillCounts`.
+
+**What it costs.** A file of up to 50,000 notes, which is written at most ten times a second while they change. An edit waits up to a second for each note that its node owes about its subject.
+
+**What is left.** Her work is still refused, and kept, if it reaches the space through another node before the note does, as when the first node is down. So it is if that node is killed within a tenth of a second of her download, or loses its disk.
