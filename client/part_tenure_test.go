@@ -70,6 +70,61 @@ func TestWorkOnAChildOutlastsTheMoveOfItsNewParent(t *testing.T) {
 	}
 }
 
+const byCrew = "{version: 1, scopes: [{collection: jobs, match: [{record: tech, token: auth.crew}]}]}"
+
+// anaJoins opens a synced device that holds a crew's part of a space.
+func (d *depot) anaJoins(crew, space string) (*client.Client, *client.Space) {
+	grant := auth.Grant{Subject: "ana", WritePart: []string{space}, Expires: time.Now().Add(time.Hour)}
+	config, token := d.configFor(grant, client.NewMemory(), space), must.Get(d.signer.Sign(auth.Claims{Grant: grant, Extra: fields{"crew": crew}}))
+	config.Network.Token = func(context.Context) (string, error) { return token, nil }
+	c, _ := d.open(config)
+	d.syncsOnce(c)
+	return c, c.Space(space)
+}
+
+// The old space's positions are higher than that at which the new one has met her.
+func TestWhatHerCrewHadInAnotherSpaceIsNotHersOnceItArrives(t *testing.T) {
+	t.Parallel()
+	d := depotWith(t, byCrew)
+	office, all := d.user("office", crewA, crewB)
+	must.Get(office.Space(crewB).Create(jobs, "first", nil))
+	must.Get(all.Create(jobs, "never hers", fields{"tech": "blue"}))
+	must.Get(all.Create(jobs, "hers", fields{"tech": "blue"}))
+	must.Get(all.Update(jobs, "never hers", fields{"tech": "red"}))
+	d.syncsOnce(office)
+	ana, hers := d.anaJoins("blue", crewB)
+	must.Get(all.QueueMove(jobs, "never hers", crewB, nil))
+	must.Get(all.QueueMove(jobs, "hers", crewB, nil))
+	d.syncsOnce(office)
+	d.syncsOnce(ana)
+	must.Get(office.Space(crewB).Update(jobs, "hers", fields{"tech": "red"}))
+	d.syncsOnce(office)
+	d.gets(ana, must.Get(hers.Create("notes", "honest", fields{"job": "hers"})), "")
+	d.gets(ana, must.Get(hers.Create("notes", "other", fields{"job": "never hers"})), lens.RuleRefused)
+}
+
+func TestWorkOnAChildThatItsNewParentsSpaceHoldsIsReleased(t *testing.T) {
+	t.Parallel()
+	d := depotWith(t, "{version: 1, "+byTech+", rules: [{name: broken, collection: notes, on: update, fields: [text], allow: 'int(after.text) > 0'}]}")
+	office, all := d.user("office", crewA, crewB)
+	must.Get(all.Create(jobs, "hers", fields{"tech": "ana"}))
+	must.Get(all.Create(jobs, "his", fields{"tech": "bo"}))
+	must.Get(all.Create("notes", "n", fields{"job": "hers"}))
+	d.syncsOnce(office)
+	ana, hers := d.contractor("ana")
+	edit := must.Get(hers.Update("notes", "n", fields{"text": "Done"}))
+	must.Get(all.Update("notes", "n", fields{"job": "his"}))
+	must.Get(all.QueueMove(jobs, "his", crewB, nil))
+	d.syncsOnce(office)
+	d.gets(ana, edit, lens.RuleUndecided)
+	d.publish(byTech)
+	d.awaitRelease(ana)
+	d.sync(office)
+	if note, _ := office.Space(crewB).Get("notes", "n"); note["text"] != "Done" {
+		t.Errorf("the note is %v", note)
+	}
+}
+
 func TestAMoveGivesANewcomerNothingThatHerCrewOnceHad(t *testing.T) {
 	for _, c := range []struct {
 		name, crewBefore string
@@ -77,23 +132,15 @@ func TestAMoveGivesANewcomerNothingThatHerCrewOnceHad(t *testing.T) {
 	}{{"a newcomer to the space", "", lens.RuleRefused}, {"one from another crew", "green", lens.RuleRefused}, {"a former holder", "blue", ""}} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			d := depotWith(t, "{version: 1, scopes: [{collection: jobs, match: [{record: tech, token: auth.crew}]}]}")
-			joins := func(crew string) (*client.Client, *client.Space) {
-				grant := auth.Grant{Subject: "ana", WritePart: []string{crewA}, Expires: time.Now().Add(time.Hour)}
-				config, token := d.configFor(grant, client.NewMemory(), crewA), must.Get(d.signer.Sign(auth.Claims{Grant: grant, Extra: fields{"crew": crew}}))
-				config.Network.Token = func(context.Context) (string, error) { return token, nil }
-				c, s := d.open(config)
-				d.syncsOnce(c)
-				return c, s
-			}
+			d := depotWith(t, byCrew)
 			office, all := d.user("office", crewA, crewB)
 			must.Get(all.Create(jobs, "j", fields{"tech": "blue"}))
 			if d.syncsOnce(office); c.crewBefore != "" {
-				joins(c.crewBefore)
+				d.anaJoins(c.crewBefore, crewA)
 			}
 			must.Get(all.Update(jobs, "j", fields{"tech": "red"}))
 			d.syncsOnce(office)
-			ana, hers := joins("blue")
+			ana, hers := d.anaJoins("blue", crewA)
 			must.Get(all.QueueMove(jobs, "j", crewB, nil))
 			d.syncsOnce(office)
 			first, second := must.Get(hers.Create("notes", "first", fields{"job": "j"})), must.Get(hers.Create("notes", "second", fields{"job": "j"}))

@@ -18,4 +18,4 @@ To refuse in her own space would be wrong too, since she may hold the record in 
 
 **What it costs.** A space reads its copy of each such record, once for a batch of edits by a token with a part. That was not measured. The messages between nodes have one more field, which a node of 0.4 ignores.
 
-**What is left.** By reading, the word of her own space is not stored with an edit that the new one holds, as for a broken rule. So in the second story such an edit is refused when it is released, and is kept for an admin.
+**Held edits.** The word of her own space is not stored with an edit that the new one holds. But a rule is asked only once the guards have passed an edit. So one that a rule has held counts as having held the records of its ops. `TestWorkOnAChildThatItsNewParentsSpaceHoldsIsReleased` shows it.

@@ -100,12 +100,34 @@ func (w *work) testify(sought []lens.Address) (all Testimonies) {
 }
 
 // Testimony goes by the record's address, since one of this space's own may have the id of one that has left the other.
+// If she has sent her edit here, she is not known to have had a record before it first came.
 func (t tenures) Testimony(key lens.Key) rules.Testimony {
-	if visit := t.request.Visit; visit != nil && t.marks.Exists(key) {
-		address := seat.Rebase(lens.Address{Key: key, Home: t.marks.Cells(key).Home}, t.tx.Name(), "")
-		if i := slices.IndexFunc(visit.Testimonies, func(t Testimony) bool { return t.Address == address }); i >= 0 {
+	record := t.marks.Cells(key)
+	if !record.Exists() || record.Arrived == 0 {
+		return rules.Testimony{}
+	}
+	here := lens.Address{Key: key, Home: record.Home}
+	if visit := t.request.Visit; visit != nil {
+		if i := slices.IndexFunc(visit.Testimonies, func(own Testimony) bool { return own.Address == seat.Rebase(here, t.tx.Name(), "") }); i >= 0 {
 			return visit.Testimonies[i].Testimony
 		}
 	}
+	if met, _ := t.Met(); met == 0 {
+		return rules.Testimony{HasHeld: t.hasPassedGuards(key, record)}
+	} else if past := seat.PastOf(t.tx.View, here); !past.MayHaveLeft(t.tx.Name(), 0) {
+		return rules.Testimony{NoneBefore: past.Last()}
+	}
 	return rules.Testimony{}
+}
+
+// hasPassedGuards reports whether the edit is released, and the guards had let it change a record before some rule held it here.
+// Its testimonies have not been kept.
+func (w *work) hasPassedGuards(key lens.Key, record *lens.Record) bool {
+	changes := func(op lens.Op) bool { return op.Key == key && op.Settle == nil }
+	if w.run.Redo == nil || w.isGuest() || record.Arrived > w.run.Redo.Position || !slices.ContainsFunc(w.edit.Ops, changes) {
+		return false
+	}
+	kept := KeptAt(w.tx.View, w.run.Redo.Position)
+	return kept != nil && kept.Code == lens.RuleUndecided && kept.Time >= w.config.upgradedAt(w.tx) &&
+		!slices.Contains([]string{"", rules.ScopeGuard, rules.HideGuard}, rules.Named(kept.Code, kept.Reason))
 }
