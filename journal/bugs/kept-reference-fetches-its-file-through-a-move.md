@@ -14,4 +14,4 @@ Two other designs were considered. The chore that copies a file could have copie
 
 **What it costs.** A part's new photo in a job that has moved costs a row, and its first fetch by a part costs a call to the first space and a commit. That fetch waits while the first space is away. A move reads a row for each hash in its records. None of this was measured.
 
-**What is left.** The proofs of a file go when its space collects it, at least a retention after it was last named there. A doubt that is first asked about after that lapses, since the alternative is to withhold honest photos for good. So a writer who holds the record for so long gets the file. To close that, a space would have to settle its doubts before it collects a file.
+**Proofs that are collected.** The proofs of a file go when its space collects it, and nobody may have asked by then. At first such a doubt lapsed, so that honest photos would not be withheld for good. But then a writer had only to wait for the retention. Now each sweep of unused files asks for the proofs that its space lacks, which happens at least thirty times in a retention, and no doubt lapses. `TestAProofOutlastsItsFileInTheSpaceWhereItWasMade` shows it. A sweep makes one cheap read in another space for each such doubt that is still open.

@@ -66,7 +66,7 @@ func (s *Service) Sweep(ctx context.Context, sweep Sweep) error {
 		}
 		// A device may have seen the files that were offered, or named by an edit, up to this time. Either can come first.
 		heldThrough := absences.Latest(name).Add(sweep.Retention / 2).UnixMilli()
-		return s.sweepSpace(ctx, shard, name, sweep, uint64(max(heldThrough, 0)))
+		return cmp.Or(s.sweepSpace(ctx, shard, name, sweep, uint64(max(heldThrough, 0))), s.fetchProofs(ctx, shard, name))
 	})
 }
 

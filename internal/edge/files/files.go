@@ -172,7 +172,7 @@ func withStoreTimeout(ctx context.Context, bytes int64) (context.Context, contex
 }
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{findFile, hasFiles, readRows}
+var Reads = []query.Runner{findFile, hasFiles, readRows, hasProof}
 
 type question struct{ Space, Hash string }
 

@@ -8,6 +8,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func TestAPartMustSendTheBytesOfAFileThatItMayNotFetch(t *testing.T) {
@@ -36,5 +39,29 @@ func TestAPartMustSendTheBytesOfAFileThatItMayNotFetch(t *testing.T) {
 	}
 	if s.reads(crew, f, ""); s.objects(f) != 1 {
 		t.Errorf("the store has %d objects", s.objects(f))
+	}
+}
+
+func TestAProofOutlastsItsFileInTheSpaceWhereItWasMade(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	f, n := s.put(other, newFile(100)), s.nodes[0]
+	s.put(crew, f)
+	s.write(1, 0, "create", "j", fields{"photo": f.String()})
+	do := func(name string, work func(*lead.Tx)) {
+		must.Do(t, n.Leader.Do(s.ctx, n.Shards.Of(name), name, func(tx *lead.Tx) error { work(tx); return nil }))
+	}
+	do(other, func(tx *lead.Tx) { rows.Prove(tx, f.Hash, "ana") })
+	do(crew, func(tx *lead.Tx) { // as when their edits have followed their records here
+		rows.Expect(tx, other, "", rows.Mentions{f.Hash: true})
+		for _, subject := range []string{"ana", "cy"} {
+			(&rows.Doubt{Record: lens.Key{Table: 1, ID: subject}, Subject: subject, Source: rows.Source{Via: other}}).Put(tx, f.Hash, "")
+		}
+	})
+	s.pass(100)
+	s.reads(other, f, "not_arrived")
+	var left rows.Doubts
+	do(crew, func(tx *lead.Tx) { left = rows.ReadDoubts(tx.View, f.Hash) })
+	if len(left) != 1 || left[0].Subject != "cy" {
+		t.Errorf("the doubts are %+v", left)
 	}
 }

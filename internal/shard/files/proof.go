@@ -36,8 +36,6 @@ type Source struct {
 	Via string
 	// HoldsVia says that its token could fetch all of that space's files.
 	HoldsVia bool
-	// MayLapse says that the space had a row for the file. Once that has been collected, any proof has gone with it.
-	MayLapse bool
 }
 
 // Append appends the doubt's bytes.
@@ -47,21 +45,21 @@ func (d *Doubt) Append(b []byte) []byte {
 
 func (d *Doubt) appendValue(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, d.Seen.Epoch), d.Seen.Position)
-	return wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Via), d.HoldsVia), d.MayLapse)
+	return wire.AppendBool(wire.AppendString(b, d.Via), d.HoldsVia)
 }
 
 // Read reads those.
 func (d *Doubt) Read(r *wire.Reader) {
 	*d = Doubt{Record: wire.ReadKey(r), Subject: r.Text(), Seen: lens.Cursor{Epoch: r.Uint(), Position: r.Uint()}}
 	if r.More() {
-		d.Source = Source{r.Text(), r.Bool(), r.Bool()}
+		d.Source = Source{r.Text(), r.Bool()}
 	}
 }
 
-// IsOver reports whether the space to which its edit was sent has proof of the file, or can have none.
+// IsOver reports whether the space to which its edit was sent has proof of the file.
 func (d *Doubt) IsOver(v *space.View, hash string) bool {
 	f := Read(v, hash)
-	return IsProved(v, hash, d.Subject) || f.WasSentBy(d.Subject) || d.HoldsVia && (f.Stored || f.IsWanted()) || d.MayLapse && f.Generation == 0
+	return IsProved(v, hash, d.Subject) || f.WasSentBy(d.Subject) || d.HoldsVia && (f.Stored || f.IsWanted())
 }
 
 func (d *Doubt) row(hash string) string {

@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -31,9 +32,7 @@ func (p *Parcel) addDoubts(v *space.View, t *Traveller, encoded []byte) {
 	}
 	for _, hash := range slices.Sorted(maps.Keys(files.Mentions{}.Add(wire.Freeze(encoded)))) {
 		for _, d := range files.ReadDoubts(v, hash, t.Key) {
-			if d.Via == "" {
-				d.Source = files.Source{Via: v.Name(), MayLapse: true}
-			}
+			d.Via = cmp.Or(d.Via, v.Name())
 			p.doubts = append(p.doubts, fileDoubt{hash, d})
 		}
 	}
