@@ -1997,3 +1997,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A crowd's ordinary edits made its leader read whole records](crowds-edits-read-whole-records.md)
 - [The fault suite blamed a space for supplying a record's home](fault-suite-refuses-a-supplied-home.md)
 - [A restore or a recovery brought an erased job's values back in its former space](erased-job-comes-back-in-its-former-space.md)
+- [A file was collected because the census had missed a first download](census-misses-a-first-download.md)
+- [A crew could change a job that it had once had in another space](crew-may-change-what-it-had-in-another-space.md)
+- [A download from a nearly full disk was never noted, so its user's work was refused](download-on-a-full-disk-is-never-noted.md)
+- [After a restore, a newcomer's changed app can fetch the files of her crew's former jobs](newcomer-claims-a-cursor-of-a-lost-history.md)

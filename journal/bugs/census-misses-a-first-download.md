@@ -8,6 +8,8 @@
 
 **The fix.** When a device that may write begins a download from nothing, its node stores the sighting at once, while it fetches the first page. The page waits for that, for at most a second. A node does so for 64 connections a second, after a burst of 512, and any more are not held up.
 
+The first try only sent the node's queue early. But a home gathers sightings for half a second, so each first download waited that long, and a test that connects 512 devices in turn took five minutes. Such a sighting now says that it is urgent, and ends its batch.
+
 To make every return wait was rejected, since a fleet's returns are the busiest time that a cluster has, and nearly all of them change nothing here: a sighting covers the files of the next half retention. A file of sightings on the node's own disk would have put a write on the same path.
 
 **The test** is `TestADeviceIsKnownToFollowASpaceBeforeItsFirstDownloadEnds`.

@@ -34,6 +34,11 @@ func (c *conn) sight() { c.sightClosing(c.closedFor) }
 
 // sightClosing is sight for a connection that ends with a Close, unless that is nil.
 func (c *conn) sightClosing(farewell *wire.Close) {
+	c.sighted = time.Now()
+	c.gateway.Presence.Saw(c.sighting(farewell))
+}
+
+func (c *conn) sighting(farewell *wire.Close) census.Sighting {
 	s := census.Sighting{Author: c.hello.Author, Subject: c.subject.name, Version: c.hello.Version, Time: c.heard}
 	s.SDK, s.Level, s.Work, s.Synced = c.hello.SDK, c.hello.Level, c.work, c.lastSynced
 	if c.grant != nil {
@@ -53,8 +58,7 @@ func (c *conn) sightClosing(farewell *wire.Close) {
 	} else if denial := c.denial.Load(); denial != nil {
 		s.Refusal = *denial
 	}
-	c.sighted = time.Now()
-	c.gateway.Presence.Saw(s)
+	return s
 }
 
 // listSpaces gives a sighting the spaces that the device keeps. The caller holds c.mu.

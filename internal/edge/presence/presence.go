@@ -42,6 +42,9 @@ type Store func(ctx context.Context, home uint32, sightings []census.Sighting) e
 
 // A Recorder takes one node's sightings to the shards.
 type Recorder struct {
+	// StoreNow, unless it is nil, does as [census.RecordNow].
+	StoreNow func(ctx context.Context, home uint32, s census.Sighting) error
+
 	cluster Cluster
 	store   Store
 
@@ -81,21 +84,16 @@ func (r *Recorder) Saw(s census.Sighting) {
 // HurryWait is how long a download waits for its device's sighting.
 const HurryWait = time.Second
 
-// Hurry stores a device's queued sighting at once. The context that it returns ends when it has, or after [HurryWait].
-// In a storm it does nothing, and returns one that has ended.
-func (r *Recorder) Hurry(author string) context.Context {
-	stored, done := context.WithTimeout(context.Background(), HurryWait)
-	if !r.hurried.Allow() {
-		done()
-		return stored
-	}
-	home := (&census.Sighting{Author: author}).Home(r.cluster.Identity().FirstShards)
+// Hurry stores at once a sighting that has been queued. The channel closes when it has, or after [HurryWait], or at once in a storm.
+func (r *Recorder) Hurry(s census.Sighting) <-chan struct{} {
+	ctx, done := context.WithTimeout(context.Background(), HurryWait)
 	go func() {
 		defer done()
-		for r.flush(stored, home) {
+		if r.StoreNow != nil && r.hurried.Allow() {
+			_ = r.StoreNow(ctx, s.Home(r.cluster.Identity().FirstShards), s) // the queue still has it
 		}
 	}()
-	return stored
+	return ctx.Done()
 }
 
 // keep queues a sighting, or joins it with the one of its device that is waiting.

@@ -42,6 +42,16 @@ func Record(ctx context.Context, leader *lead.Leader, home uint32, sightings []S
 	return err
 }
 
+// urgentTag is that of a later field, which says that the request is not to wait for others. Release 0.4 ignores it.
+const urgentTag = 1
+
+// RecordNow is [Record] for a sighting that its device waits for.
+func RecordNow(ctx context.Context, leader *lead.Leader, home uint32, s Sighting) error {
+	request := wire.AppendList(nil, []Sighting{s}, (*Sighting).append)
+	_, err := leader.Call(ctx, home, method, wire.AppendString(wire.AppendUint(request, urgentTag), ""))
+	return err
+}
+
 // Serve has a leader take what [Record] and [Forget] send.
 func Serve(leader *lead.Leader, firstShards func() int) {
 	serveForget(leader)
@@ -49,13 +59,15 @@ func Serve(leader *lead.Leader, firstShards func() int) {
 	leader.Handle(method, func(ctx context.Context, home uint32, request []byte) ([]byte, error) {
 		in := wire.NewReader(string(request)) // a batch may outlast the call
 		sightings := wire.ReadList(&in, (*Sighting).read)
+		later := in
+		isUrgent := later.More() && later.Uint() == urgentTag
 		if home >= MaxHomes {
 			in.Fail()
 		}
 		if err := in.End(); err != nil {
 			return nil, err
 		}
-		return nil, gatherers[home].add(ctx, sightings, func(ctx context.Context, all []Sighting) error {
+		return nil, gatherers[home].add(ctx, sightings, isUrgent, func(ctx context.Context, all []Sighting) error {
 			perDay := newDevicesPerDay(Homes(firstShards()))
 			return leader.Do(ctx, home, space.Own, func(tx *lead.Tx) error {
 				for _, s := range all {

@@ -91,7 +91,7 @@ func TestAThousandNodesShareAHomesProposals(t *testing.T) {
 		for i := range 1000 {
 			nodes.Go(func() {
 				time.Sleep(time.Duration(i) * time.Millisecond) // on the test's own clock
-				if err := g.add(t.Context(), make([]Sighting, 1), commit); err != nil {
+				if err := g.add(t.Context(), make([]Sighting, 1), false, commit); err != nil {
 					t.Error(err)
 				}
 			})

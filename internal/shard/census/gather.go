@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// commitEvery is the least time between two proposals of one home, unless the first was full.
+	// commitEvery is the least time between two proposals of one home, unless the second is full or urgent.
 	commitEvery   = 500 * time.Millisecond
 	commitTimeout = 5 * time.Second
 	// BatchSightings is how many sightings make a proposal full.
@@ -28,14 +28,14 @@ type batch struct {
 }
 
 // add returns once the sightings are committed. A batch is committed even if those who sent it have gone.
-func (g *gatherer) add(ctx context.Context, sightings []Sighting, commit func(context.Context, []Sighting) error) error {
+func (g *gatherer) add(ctx context.Context, sightings []Sighting, isUrgent bool, commit func(context.Context, []Sighting) error) error {
 	g.mu.Lock()
 	if g.open == nil {
 		g.open = &batch{full: make(chan struct{}), done: make(chan struct{})}
 		go g.propose(g.open, commitEvery-time.Since(g.began), commit)
 	}
 	b := g.open
-	if b.sightings = append(b.sightings, sightings...); len(b.sightings) >= BatchSightings {
+	if b.sightings = append(b.sightings, sightings...); len(b.sightings) >= BatchSightings || isUrgent {
 		g.open = nil
 		close(b.full)
 	}
