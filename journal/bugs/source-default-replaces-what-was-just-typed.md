@@ -10,6 +10,8 @@
 
 **The fix** is `internal/ops/source/defaults.go`. Write-back reads what the database has made of a new row's empty columns, in the same transaction. The journal marks the edit that brings just those values. If that wins a conflict, the source keeps the lost side before the batch counts as sent.
 
+Its first version asked for conflicts by a bare position. A restored cluster refuses that, so the source stopped for good, as long random days showed within minutes. It now gives the whole cursor, and no refusal there stops it.
+
 **The test** is `TestAColumnsDefaultGivesWayToWhatIsTypedMeanwhile`.
 
 **The cost.** Each edit with defaults takes one more request, for its conflicts. The default shows for a moment, and her device hears of a conflict that then closes. If a rule refuses the source's settlement, the conflict stays. An edit that she makes without having seen the default or the settlement wins, with a needless conflict.

@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
 	"reflect"
 	"slices"
 
@@ -50,7 +54,8 @@ func (d *delivery) withdrawDefaults(ctx context.Context) error {
 	}
 	return inParallel(ctx, applied, func(ctx context.Context, i int) error {
 		err := d.withdrawDefaultsOf(ctx, d.Edits[i], cmp.Or(d.verdicts[i].Space, d.Edits[i].Space), *d.verdicts[i].At)
-		if admin.Is(err, model.Forbidden) || admin.Is(err, model.Quarantined) { // the conflict is left for people
+		if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Status < http.StatusInternalServerError || admin.Is(err, model.Quarantined) {
+			// To ask again would stop every row, so the conflict is left for people.
 			return nil
 		}
 		return err
@@ -59,8 +64,10 @@ func (d *delivery) withdrawDefaults(ctx context.Context) error {
 
 func (d *delivery) withdrawDefaultsOf(ctx context.Context, e *edit, space string, at model.Cursor) error {
 	var keeps []model.Edit
-	for after := (&model.Cursor{Position: at.Position - 1}); after != nil && after.Position <= at.Position; {
-		page, err := d.Client.Conflicts(ctx, space, d.Version, after.Position)
+	before := at // a restored cluster takes no bare position
+	before.Position--
+	for after := &before; after != nil && after.Position <= at.Position; {
+		page, err := admin.Get[model.Conflicts](ctx, d.Client, fmt.Sprintf("/v1/spaces/%s/conflicts?version=%d&after=%s", url.PathEscape(space), d.Version, after))
 		if err != nil {
 			return err
 		}
