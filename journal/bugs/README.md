@@ -2001,3 +2001,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A crew could change a job that it had once had in another space](crew-may-change-what-it-had-in-another-space.md)
 - [A download from a nearly full disk was never noted, so its user's work was refused](download-on-a-full-disk-is-never-noted.md)
 - [After a restore, a newcomer's changed app can fetch the files of her crew's former jobs](newcomer-claims-a-cursor-of-a-lost-history.md)
+- [The source inserts a deleted child row again when its parent comes back](source-inserts-a-deleted-child-with-its-parent.md)
+- [Work on a hidden record never reaches its row if the database shows it again](source-misses-a-record-that-its-own-edit-shows.md)

@@ -53,7 +53,7 @@ func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting
 		return removal, nil
 	} else if parent.Record == nil && k.id != "" {
 		above, err := f.of(ctx, holder, k.id, parent)
-		if above == isRemoved {
+		if row := f.rows[k]; above == isRemoved && (row == nil || row.Values[lifeOf] == live || row.Removed != nil) { // and not by the database
 			return removal, err
 		}
 		return staysWithParent, err

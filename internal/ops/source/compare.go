@@ -188,7 +188,7 @@ func (c *comparison) compareRecords(ctx context.Context, t *table, records []sho
 		switch hasNoRow := row.Values[lifeOf] == nil; {
 		case hasNoRow && c.endsACopy && !isWaiting && c.isNewToWriteBack(t):
 			c.lines = append(c.lines, t.lackOfRow(k))
-		case !t.writesBack() || !c.differs(t, row, s):
+		case !t.writesBack() && !row.OwesDelete || !c.differs(t, row, s):
 		case c.keepsAll:
 			c.lines = append(c.lines, t.lossOf(k, row))
 		case c.endsACopy && !isWaiting && c.mayHaveOldLosses():

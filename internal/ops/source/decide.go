@@ -19,6 +19,8 @@ type decision struct {
 	reason   string
 	// isDeleted says that the row stays, and is listed since its record is gone.
 	isDeleted bool
+	// paysDelete says that the record shows again, and its row's delete is to be sent.
+	paysDelete bool
 	// kept has what is left of the candidate's lost values.
 	kept values
 }
@@ -40,6 +42,8 @@ func (c *candidate) decide() *decision {
 	switch hasRow := c.shadow.Values[lifeOf] == live; {
 	case c.Record == nil && hasRow:
 		d.decideAbsence()
+	case c.Record != nil && !hasRow && c.shadow.OwesDelete:
+		d.paysDelete = true
 	case c.Record == nil || !c.table.writesBack():
 	case hasRow:
 		d.decideUpdate()

@@ -121,19 +121,22 @@ func (n *news) readEdit(data []byte, writer string, tables mapping) error {
 		Via    string `json:"via"`
 		Seq    uint64 `json:"seq"`
 	}
+	addsNothing := false // to what the rows have of the fields that are written back
 	if _, err := json.Parse(data, &origin, 0); err != nil {
 		return err
 	} else if origin.Author == writer {
 		n.own = editName(cmp.Or(origin.Via, n.space), origin.Seq)
-		if tables.find((*table).writesBackFormulas) == nil { // so it has changed nothing that is written back, beyond what the row has
+		if addsNothing = tables.find((*table).writesBackFormulas) == nil; addsNothing && tables.find((*table).mayHide) == nil {
 			return nil
 		}
 	}
 	var edit model.Change
 	if err := json.Unmarshal(data, &edit); err != nil {
 		return err
+	} else if addsNothing {
+		tables.keepWhatMayShow(&edit)
 	}
-	n.leads, n.isVague = leads{}, edit.Erased // which may be of a record whose row is kept in its shadow
+	n.leads, n.isVague = leads{}, edit.Erased && !addsNothing // which may be of a record whose row is kept in its shadow
 	for _, op := range edit.Ops {
 		t := tables.filling(op.Collection)
 		if t == nil {

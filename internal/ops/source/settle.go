@@ -151,6 +151,7 @@ func (d *delivery) whyOverruled(i int) string {
 
 // isAlreadyGone reports whether an edit was rejected only for deleting a record that is not there. One that is missing after a restore
 // may yet come back, and so may one that is hidden with a parent which has a row. One that a filter hides still shows in other versions.
+// The delete of one that is hidden with any other parent is owed until it shows.
 func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict) (bool, error) {
 	isAbsent := v.Code == lens.RecordDeleted || v.Code == lens.RecordErased || v.Code == lens.RecordMissing && !d.isRewound
 	if !isAbsent || len(e.Rows) > 1 || e.Rows[0].Was[lifeOf] != live {
@@ -158,7 +159,7 @@ func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict)
 	}
 	k, t := e.Rows[0].key(), d.tables.named(e.Rows[0].Table)
 	isGone := v.Code != lens.RecordMissing || !e.Rows[0].WasHeld
-	if t == nil || v.Code == lens.RecordErased || v.Code == lens.RecordDeleted && t.parent == nil {
+	if t == nil || v.Code == lens.RecordErased || v.Code == lens.RecordDeleted && len(t.shape.Parents()) == 0 {
 		return isGone, nil
 	}
 	isOrphan := false
@@ -169,22 +170,21 @@ func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict)
 		}
 		isOrphan = d.shadows[parent].Values[lifeOf] != live
 	}
-	if isOrphan && isGone {
-		return true, nil
-	}
 	seen, err := d.Client.Look(ctx, cmp.Or(v.Space, e.Space), t.shape.Name, k.id, d.Version)
+	isHidden := seen.Absence == admin.Hidden || seen.Absence == admin.Filtered
 	switch {
+	case err == nil && isHidden && (isOrphan || t.parent == nil && v.Code == lens.RecordDeleted):
+		d.shadows[k].OwesDelete = d.shadows[k].Values[lifeOf] != live
+		return true, nil
 	case admin.Is(err, model.Forbidden) || admin.Is(err, model.Quarantined): // it has moved there, and the delete is tried again
 		return false, nil
 	case seen.Absence == admin.Deleted || seen.Absence == admin.Erased:
 		return true, err
-	case seen.Absence == admin.Filtered && !isOrphan:
+	case seen.Absence == admin.Filtered:
 		v.Reason = "its row has been deleted, but a filter of the source's version hides its record. Delete that at a version which shows it"
 		return false, err
-	case seen.Absence == admin.Filtered:
-		return true, err
 	}
-	return isGone && v.Code == lens.RecordMissing, err
+	return isGone && (v.Code == lens.RecordMissing || isOrphan && seen.Record == nil), err
 }
 
 // correctLife reports whether a rejection shows that the cluster has a deleted or moved record where the source knew of none, or the reverse.

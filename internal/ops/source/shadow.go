@@ -56,6 +56,8 @@ type shadow struct {
 	Falls map[string]bool `json:"falls,omitempty"`
 	// Unshared has the sums whose columns are newer than the record's figure, until either side has taken a figure from the other.
 	Unshared []string `json:"unshared,omitempty"`
+	// OwesDelete says that the row has been deleted, and that its record could not be, since it was hidden.
+	OwesDelete bool `json:"owesDelete,omitempty"`
 	// Defaults has what the database gave the empty columns of a row that write-back has made, until that has been sent.
 	Defaults values `json:"defaults,omitempty"`
 	// Twins are those that the row had when the stream last brought it. A copy forgets them.
@@ -133,7 +135,7 @@ func (s *shadow) take(t *table, row []cell, zone *time.Location) {
 	if s.Locators == nil {
 		s.Locators = map[string]*string{}
 	}
-	s.Values[lifeOf], s.Removed = live, nil
+	s.Values[lifeOf], s.Removed, s.OwesDelete = live, nil, false
 	for i, c := range t.used {
 		if row[i].isOmitted {
 			continue

@@ -177,7 +177,11 @@ func (r *session) updateLines(c *commit, decisions []*decision, waits []problem)
 		} else if len(d.kept) < len(d.lost) {
 			c.queue(`UPDATE @.problems SET detail = $4 WHERE ("table", id, kind) = ($1, $2, $3)`, d.table.name, c.charset.storedID(d.id), restored, c.charset.fit(encode(d.kept)))
 		}
-		if d.isForgotten() {
+		if d.paysDelete {
+			d.shadow.payDelete(r.state.Batches + 1)
+			c.saveShadows(shadows{d.key: d.shadow}, []key{d.key})
+			lines = append(lines, problem{key: d.key, kind: toCluster})
+		} else if d.isForgotten() {
 			d.shadow.Removed = nil
 			c.saveShadows(shadows{d.key: d.shadow}, []key{d.key})
 		} else if d.Absence == admin.Deleted && d.shadow.noteDeleted(d.table, d.Space) {
