@@ -17,6 +17,6 @@ The new tests found one more cause. `Resolver.Known` took a record that had retu
 
 **Tests.** `resent_test.go` in `internal/edge/api`.
 
-**Cost.** A save with `seen` and no base is refused for good if its `seen` covers a lost rejection or move, and its caller must give a base or drop `seen`. Such a save reads the space's log once. One that is sent again under a new number still gives its new items other ids. One with neither `seen` nor a base cannot remove an item that returns after it.
+**Cost.** A save with `seen` and no base is refused for good if its `seen` covers a lost rejection or move, and its caller must give a base or drop `seen`. Such a save reads the space's log once. One that is sent again under a new number still gives its new items other ids. One with neither `seen` nor a base cannot remove an item that returns after it, and [has a conflict](resent-array-with-no-base-gets-its-item-back.md).
 
 **Review.** An independent test, by a model, sent 14 pairs of edits again in both orders, and 26 of the 28 records ended as they had been. The other two are as in release 0.4: a delete or an update that is sent again before an earlier undelete is rejected as `record_deleted`.

@@ -217,8 +217,9 @@ func (b *builder) write(g given) error {
 	if hasBase && (w.Value == lens.Encoded(b.shape.Display(g.Field, base, b.born)) || w.Value == value.Null && base == nil && !g.Def.Required) {
 		// A required field shows a zero in place of nothing, so to write that zero can be a change.
 		standsIn := base == nil && g.Def.Required && !b.isForm() && !shown.Untranslated
-		clears := b.kind == lens.Delete // a part loses even what shows as clear, which may be all that this version can show of a value
-		if !standsIn && !clears && !(b.asksForZeros() && (base == nil || !isShown) && !(b.Program && isSaid)) {
+		clears := b.kind == lens.Delete     // a part loses even what shows as clear, which may be all that this version can show of a value
+		replaces := b.IsResent && isUndated // what it had removed may have yet to return, and must then meet this write
+		if !standsIn && !clears && !replaces && !(b.asksForZeros() && (base == nil || !isShown) && !(b.Program && isSaid)) {
 			if b.repeats = true; b.op.Create {
 				b.op.Writes = append(b.op.Writes, lens.Write{Set: w.Set, Fill: true, Retyped: true})
 			}

@@ -253,6 +253,8 @@ type historyIndex struct {
 	closed map[lens.ConflictID]bool
 	// withdrawn says, of each of those, whether it was last closed by an op that is no settlement.
 	withdrawn map[lens.ConflictID]bool
+	// keptEarly has each conflict whose winner was kept by an op that returned from a restore before it had arisen again.
+	keptEarly map[lens.ConflictID]earlyKeep
 	// hasTickets says that some op is known only by a ticket: see [TicketSeq].
 	hasTickets bool
 }
@@ -286,6 +288,12 @@ func (index *historyIndex) add(e *entry, offset int) {
 		if index.closed[id] = true; e.kind == stepEntry && !e.stamp.Op.IsZero() {
 			index.keptLost[id] = e.keepsLost()
 		}
+	}
+	if e.op != nil && e.op.Settle != nil && !e.op.Settle.Lost && WasApplied(e.op) && !index.closed[e.op.Settle.Conflict] {
+		if index.keptEarly == nil {
+			index.keptEarly = map[lens.ConflictID]earlyKeep{}
+		}
+		index.keptEarly[e.op.Settle.Conflict] = earlyKeep{e.stamp.Subject, e.stamp.Author, e.op.Settle.Digest}
 	}
 	if e.op != nil && !e.stamp.Op.IsZero() {
 		index.ops[subjectKey{e.stamp.Subject, e.stamp.Op}] = offset

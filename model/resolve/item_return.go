@@ -117,6 +117,33 @@ func (s *step) emptyAsLastWritten(f *compiledField, result array.Result) {
 	}
 }
 
+// reportLaterReplacement reports a returning write that has changed a field which a program had then replaced with no base. That write
+// means the whole value, but it could change only what was back when it returned. before are the cells without this write's.
+func (s *step) reportLaterReplacement(f *compiledField, before []lens.Cell) {
+	if len(s.by.Former) == 0 || s.record == nil || s.logged != nil || s.writesFromNote() || len(before) == len(s.claims.cells) {
+		return
+	}
+	for _, e := range slices.Backward(s.record.writesTo(f, 0)) {
+		if e.op == nil || !e.op.Program || !e.op.WholeCopy || !WasApplied(e.op) || !s.by.GivesWayTo(e.actor()) {
+			continue
+		}
+		for _, w := range e.op.Writes {
+			if !f.has(w.Slot) || w.Fill {
+				continue
+			}
+			side := func(stamp lens.Stamp, cells []lens.Cell) lens.Side {
+				return lens.Side{Stamp: stamp, Sets: []lens.Set{{Slot: w.Slot, Value: encode(f.fold(cells)[f.index(w.Slot)].Value)}}}
+			}
+			lost, won := side(e.actor().Stamp, before), side(s.by.Stamp, s.claims.cells)
+			isTold := slices.ContainsFunc(s.effect.Opened, func(c lens.Conflict) bool { return c.Won.Op == e.stamp.Op })
+			if !isTold && !s.isSameBare(w.Slot, lost.Sets[0].Value.Decode(), won.Sets[0].Value.Decode()) {
+				s.report(lens.Conflict{Lost: lost, Won: won})
+			}
+			return
+		}
+	}
+}
+
 // hasNoItems reports whether a value is null, or an empty array or map.
 func hasNoItems(v any) bool {
 	members, isArray := v.([]any)

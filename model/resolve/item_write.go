@@ -100,10 +100,12 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 	scene := c.set(s, f, own, starts)
 	write := c.writeOf(w)
 	if f.items.Has(write.Slot) {
+		before := s.claims.cells
 		scene.Wants = s.wantsOf(f)
 		result := s.underLaterWholes(f, scene, f.items.Write(scene, write))
 		s.adopt(f, own, w, result)
 		s.emptyAsLastWritten(f, result)
+		s.reportLaterReplacement(f, before)
 	} else if result, ok := f.items.Merge(scene, write); ok && !s.isHiddenByRival(write, scene.Now, result.Next) {
 		s.adopt(f, own, w, result)
 	} else {

@@ -121,3 +121,19 @@ func TestAKeepThatReturnsIsRejectedIfItsConflictIsOverSomethingElse(t *testing.T
 		})
 	}
 }
+
+func TestAConflictWhoseWinnerWasKeptStaysClosedInAnyOrderOfReturn(t *testing.T) {
+	for keeper := range 3 {
+		inAnyOrder(t, "status", func(h *lostHistory) {
+			must.Get(h.bo.Edit(1, update("jobs", "j", values{"status": "dry"}), false))
+			saveKnowingly(h.ana, "j", values{"status": "leaks"})
+			h.bo.Sync()
+			d := []*story.Device{h.ana, h.bo, h.cy}[keeper]
+			d.Sync()
+			for key, c := range d.Conflicts {
+				must.Get(d.Settle(1, key, c.ID(), false))
+			}
+			d.Sync()
+		}, needSameConflicts)
+	}
+}

@@ -92,6 +92,32 @@ func (d *decision) settleAgain() *lens.Error {
 	return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " no longer exists, so its lost side cannot be kept"}
 }
 
+// dropKeptEarly leaves out the conflicts of a returning op whose winners somebody had kept, and who has returned before it.
+// Their losers get the notice that the settlement would have given.
+func (s *step) dropKeptEarly() {
+	if len(s.by.Former) == 0 || len(s.effect.Opened) == 0 || !s.record.Exists() {
+		return
+	}
+	kept := s.record.indexed(s.by.Position).keptEarly
+	s.effect.Opened = slices.DeleteFunc(s.effect.Opened, func(c lens.Conflict) bool {
+		shown, isKept := kept[c.ID()]
+		if !isKept || isAboutItems(c.ID()) || s.coversEpoch(&c) {
+			return false
+		} else if s.setDigest(&c); c.Digest != shown.digest {
+			return false
+		} else if c.Lost.Author != shown.author || c.Lost.Subject != shown.subject {
+			s.effect.Notices = append(s.effect.Notices, c.Notice(true))
+		}
+		return true
+	})
+}
+
+// An earlyKeep says who has kept the winner of a conflict that had yet to arise again, and with which digest.
+type earlyKeep struct {
+	subject, author string
+	digest          uint32
+}
+
 // keepsLost reports whether the conflicts that an entry closes have had their lost sides brought back.
 // Those of an item that moves away are only handed over.
 func (e *entry) keepsLost() bool {

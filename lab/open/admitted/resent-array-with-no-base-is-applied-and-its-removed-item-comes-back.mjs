@@ -1,5 +1,6 @@
 // Written by a model. Ana adds a visit, and a program then saves the array without it, with neither `seen` nor `base`. After a restore the program sends its edit
-// again with `former`, and is told that it is applied. Ana's tablet returns, and the visit is back. CONTROL=1 has the tablet return first.
+// again with `former`, and is told that it is applied. Ana's tablet returns, and the visit is back, with a conflict.
+// CONTROL=1 has the tablet return first.
 import { keeper } from "./lib/keeper.mjs";
 import { CONTROL, create, fine, finish, must, show, start, update } from "./lib/world.mjs";
 
