@@ -30,3 +30,5 @@ We played the same 3,000 histories again. Four others had begun to fail since th
 | 9702185, 9702859 | A colleague's addition, which the typist had read, returns after the keep, and is added again | [The server was wrong](bugs/restore-adds-what-a-kept-figure-already-had.md), and the former judge agreed with it |
 | 9700479 | The same, but she had read it in a history that was itself restored from the addition's, and then lost | The server cannot tell. It adds, and the figure now has a conflict. The judge accepts that only if her history is not one in which the addition was applied |
 | 9702982 | A keep of hidden work returns, and its own conflict has not arisen again. It undeletes the record, since later work stands in | The judge lacked that rule, and now requires the undelete |
+
+With these changes the 3,000 histories break no law but that against needless conflicts, on the same ten seeds as before.

@@ -14,4 +14,4 @@
 
 **Test.** `TestAConflictWhoseWinnerWasKeptStaysClosedInAnyOrderOfReturn` in `model/resolve`.
 
-**Cost.** None.
+**Cost.** None. The judge of a record's life now counts a conflict as told if a returning settlement has kept its winner.

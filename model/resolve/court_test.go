@@ -106,6 +106,15 @@ func (c *court) readConflicts() {
 			if words := slices.Sorted(slices.Values(notes())); len(words) > len(slices.Compact(words)) {
 				c.judges[id].mixesWords = true
 			}
+			// Whoever had kept a winner before a restore had been told of its conflict, which then need not open again.
+			if op := step.Op; op != nil && op.Settle != nil && !op.Settle.Lost && op.Again != nil && len(op.Again.Former) > 0 {
+				kept := op.Settle.Conflict
+				if pair := [2]lens.OpKey{kept.Lost, kept.Won}; kept.Kind == lens.Overwrite && c.told[pair] == nil {
+					c.told[pair] = &lens.Conflict{Lost: lens.Side{Stamp: lens.Stamp{Op: kept.Lost}}, Won: lens.Side{Stamp: lens.Stamp{Op: kept.Won}}}
+				} else if kept.Kind == lens.Hidden && c.hid[pair] == nil {
+					c.hid[pair] = &lens.Conflict{Kind: lens.Hidden, Lost: lens.Side{Stamp: lens.Stamp{Op: kept.Lost, Author: c.deeds[kept.Lost].user}}}
+				}
+			}
 			for _, conflict := range r.Conflicts {
 				if pair := [2]lens.OpKey{conflict.Lost.Op, conflict.Won.Op}; conflict.Kind == lens.Hidden {
 					c.hid[pair] = &conflict
@@ -175,13 +184,13 @@ func (c *court) hear(step *lens.Step) {
 }
 
 // isKeptThroughLaterWork reports whether a keep of hidden work has returned from a restore, and its conflict has not. It must still
-// undelete the record if the same delete now hides work that was done with the keep on show.
+// undelete the record if the same delete now hides other work in its place.
 func (c *court) isKeptThroughLaterWork(d *deed, open []lens.Conflict) bool {
 	kept := d.settle.Conflict
 	return d.settle.Lost && kept.Kind == lens.Hidden && len(d.again.Former) > 0 && c.deeds[kept.Lost].isApplied && c.hid[[2]lens.OpKey{kept.Lost, kept.Won}] == nil &&
 		slices.ContainsFunc(open, func(other lens.Conflict) bool {
 			view := c.deeds[other.Lost.Op].screens[d.id]
-			return other.Kind == lens.Hidden && other.Won.Op == kept.Won && view != nil && view.stored[d.key]
+			return other.Kind == lens.Hidden && other.Won.Op == kept.Won && (c.deeds[kept.Lost].id == d.id || view != nil && view.stored[d.key])
 		})
 }
 

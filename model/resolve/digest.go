@@ -30,7 +30,8 @@ func (s *step) isAsShown(c *lens.Conflict) bool {
 	if c.Lost.Position > later.Position {
 		later = c.Lost.Stamp
 	}
-	if c.Digest == shown {
+	// The sides of hidden work depend on whether that or the delete has returned first, and to keep it only undeletes the record.
+	if c.Digest == shown || s.by.CrossesRestore() && c.Kind == lens.Hidden && c.Item == "" && !c.Unapplied {
 		return true
 	} else if !s.coversEpoch(c) || c.Digest-digestOfEpoch(later.Epoch) != shown-digestOfEpoch(s.op.Seen.Cursor.Epoch) {
 		return false

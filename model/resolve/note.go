@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -128,6 +130,14 @@ func partOf(logged string, key lens.Key) string {
 		if other, part := wire.ReadKey(&in), in.Text(); other == key {
 			return part
 		}
+	}
+	return ""
+}
+
+// startOf returns the noted value of a slot's formula, or "".
+func (n *note) startOf(slot schema.Slot) value.Raw {
+	if i := slices.IndexFunc(n.starts, func(set lens.Set) bool { return set.Slot == slot }); i >= 0 {
+		return n.starts[i].Value
 	}
 	return ""
 }

@@ -137,3 +137,67 @@ func TestAConflictWhoseWinnerWasKeptStaysClosedInAnyOrderOfReturn(t *testing.T) 
 		}, needSameConflicts)
 	}
 }
+
+// restoreAndRetry is [lostHistory.restore]. It then retries each keep that had come before its conflict, which a node holds.
+func (h *lostHistory) restoreAndRetry(initials string) {
+	h.restore(initials)
+	for _, d := range []*story.Device{h.ana, h.bo, h.cy} {
+		for _, e := range d.Edits {
+			if e.Verdict.Code == lens.ConflictClosed {
+				d.Retry(e, 1)
+			}
+		}
+		d.Sync()
+	}
+}
+
+func TestAJobIsKeptAgainIfAColleagueHadOverwrittenTheKeptWork(t *testing.T) {
+	for _, order := range ordersOfReturn {
+		h := newLostHistory()
+		for _, d := range []*story.Device{h.ana, h.cy} {
+			must.Get(d.Edit(1, update("jobs", "j", values{"status": d.Name}), false))
+		}
+		saveJob(h.bo, 1, "delete", nil)
+		keepLostSides(h.ana)
+		h.cy.Sync()
+		if h.restoreAndRetry(order); len(h.server.Public.List(1, "jobs")) != 1 {
+			t.Errorf("in the order %s the job is deleted, and the conflicts are %q", order, h.conflicts())
+		}
+	}
+}
+
+func TestAJobIsKeptAgainIfItsHiddenWorkHasALens(t *testing.T) {
+	for _, order := range []string{"ab", "ba"} {
+		h := newHistoryOf(values{"street": "Elm", "city": "York"}, `{create: jobs, fields: {street: string, city: string}}`,
+			`{merge: jobs, from: [street, city], into: address, separator: ", ", rest: street}`)
+		must.Get(h.bo.Edit(2, []lens.NamedOp{{Op: "delete", Collection: "jobs", ID: "j"}}, false))
+		saveJob(h.ana, 2, "update", values{"address": "Ash, Leeds"})
+		keepLostSides(h.bo)
+		if h.restoreAndRetry(order); len(h.server.Public.List(1, "jobs")) != 1 {
+			t.Errorf("in the order %s the job is deleted, and the conflicts are %q", order, h.conflicts())
+		}
+	}
+}
+
+func TestAnItemThatWasKeptAndThenWorkedOnIsKeptAgain(t *testing.T) {
+	photos := func(caption string) values {
+		return values{"photos": []any{values{"url": "p.jpg", "caption": caption}}}
+	}
+	for keeper := range 3 {
+		for worker := range 3 {
+			for _, order := range ordersOfReturn {
+				h := newHistoryOf(photos("old"), `{create: jobs, fields: {photos: {type: array, of: {url: string, caption: string}}}}`)
+				devices := []*story.Device{h.ana, h.bo, h.cy}
+				must.Get(h.ana.Edit(1, update("jobs", "j", photos("first")), false))
+				saveKnowingly(h.bo, "j", values{"photos": []any{}})
+				h.ana.Sync()
+				keepLostSides(devices[keeper])
+				saveKnowingly(devices[worker], "j", photos("second"))
+				want := h.job()
+				if h.restoreAndRetry(order); h.job() != want || len(h.conflicts()) > 0 {
+					t.Errorf("with keeper %d and worker %d in the order %s, the job is %s, and the conflicts are %q", keeper, worker, order, h.job(), h.conflicts())
+				}
+			}
+		}
+	}
+}

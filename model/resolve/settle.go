@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -48,24 +49,26 @@ func (d *decision) settle(s *step) *lens.Error {
 	return nil
 }
 
-// standIn returns the open conflict that a returning keep of hidden work means, if its own has not arisen again. A delete that returns
-// after a writer's ops meets only the last that wrote each field. To keep any of that work undeletes the record, and ends all such conflicts.
-// Anybody's op that had seen the keep stands in too, since it was made on the record that the keep had brought back. The kept op must be
-// back by then, or it would count as applied when it comes.
-// The one that stands in stays open if the keep gives way.
+// standIn returns the open conflict that a returning keep of hidden work means, if its own has not arisen again. A delete or an item's
+// removal that returns after some ops meets only the last that wrote each field. To keep any of that work brings back the record or
+// the item, and ends all such conflicts. Unless the keeper's own later work stands in, the kept op must be back by then, or it would
+// count as applied when it comes. The one that stands in stays open if the keep gives way.
 func (s *step) standIn() *lens.Conflict {
 	kept := s.op.Settle.Conflict
-	if !WasApplied(s.op) || !s.op.Settle.Lost || kept.Kind != lens.Hidden || kept.Item != "" || s.hasHad(kept) {
+	if !WasApplied(s.op) || !s.op.Settle.Lost || kept.Kind != lens.Hidden || s.hasHad(kept) {
 		return nil
 	}
 	for i := range s.record.Conflicts {
 		c := &s.record.Conflicts[i]
-		isLaterWork := c.Lost.Op.Writer == kept.Lost.Writer && c.Lost.Op.Seq > kept.Lost.Seq
-		if c.Kind != lens.Hidden || c.Item != "" || c.Unapplied || c.Won.Op != kept.Won || !isLaterWork && !s.record.hasOp(kept.Lost) {
+		if c.Kind != lens.Hidden || c.Item != kept.Item || c.Unapplied || c.Won.Op != kept.Won || c.Item != "" && !array.HidesOutermost(c) {
+			continue
+		} else if s.record.hasOp(kept.Lost) {
+			return c
+		} else if c.Item != "" || c.Lost.Op.Writer != kept.Lost.Writer || c.Lost.Op.Seq <= kept.Lost.Seq {
 			continue
 		}
 		work := s.loggedActor(&c.Lost.Stamp)
-		if view := work.View(s.lineage, aboutSlot(0)); isLaterWork && c.Lost.Author == s.by.Author && work.First.Before(s.by.Kept) || view.Saw(s.by) {
+		if view := work.View(s.lineage, aboutSlot(0)); c.Lost.Author == s.by.Author && work.First.Before(s.by.Kept) || view.Saw(s.by) {
 			return c
 		}
 	}

@@ -42,7 +42,7 @@ func (s *step) takeTurn(f *compiledField, w *lens.Write, result field.Result, re
 		isToLaterRival := l.IsRivalry && l.Lost.By == s.by
 		return l.IsGuess || isToOwnProgram || isToLaterRival || s.by.GivesWayTo(l.Lost.By)
 	})
-	isExact := r.isWhole && r.isSure && (len(s.by.Former) > 0 || len(standing) == 0 && !s.onlyRaces(f, w, &r))
+	isExact := r.isWhole && r.isSure && (len(s.by.Former) > 0 || s.startsAgain(f) || len(standing) == 0 && !s.onlyRaces(f, w, &r))
 	isRevised := isExact && (!f.Agree(r.state, result.Next) || len(standing) < len(result.Losses))
 	if !isExact {
 		standing = result.Losses
