@@ -406,3 +406,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Replaying the writes that follow one which returned out of turn](replays-after-disorder.md)
 - [The law of imports on random schemas](the-law-of-imports-on-random-schemas.md)
 - [Tracing five seeds of the law of a record's life](tracing-five-seeds.md)
+- [A thousand restored histories](a-thousand-restored-histories.md)

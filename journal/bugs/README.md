@@ -2003,3 +2003,13 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, a newcomer's changed app can fetch the files of her crew's former jobs](newcomer-claims-a-cursor-of-a-lost-history.md)
 - [The source inserts a deleted child row again when its parent comes back](source-inserts-a-deleted-child-with-its-parent.md)
 - [Work on a hidden record never reaches its row if the database shows it again](source-misses-a-record-that-its-own-edit-shows.md)
+- [A conflict whose winner had been kept opened again after a restore](conflict-whose-winner-was-kept-opens-again.md)
+- [An HTTP edit that is sent again under a new number gives its items other ids](edit-resent-under-a-new-number-gives-its-items-other-ids.md)
+- [A keep of a deleted job was refused after a restore if its field had a lens](keep-of-a-deleted-job-is-refused-if-its-field-has-a-lens.md)
+- [A job or an item that had been kept was gone after a restore](keep-of-hidden-work-never-finds-its-conflict.md)
+- [A hold or a restore changed the start of a sum or a text that followed a formula](late-first-writer-loses-her-formulas-start.md)
+- [A released row undoes a later write of the field that it was](released-row-undoes-a-later-write-of-its-field.md)
+- [An array that was sent again with no base got its removed item back, and nobody was told](resent-array-with-no-base-gets-its-item-back.md)
+- [A delete that was sent again before an earlier undelete was rejected](resent-delete-is-rejected-before-an-undelete.md)
+- [A restore changes the rows of a field that became child rows](restore-changes-the-rows-of-a-field-that-became-child-rows.md)
+- [A revert misses a handover by a device whose clock is ahead](revert-misses-a-handover-by-a-device-whose-clock-is-ahead.md)

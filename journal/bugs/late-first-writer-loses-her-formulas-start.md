@@ -12,4 +12,4 @@
 
 **Cost.** Such a write is now held after a restore until its formula gives its base, as it is if it returns first.
 
-**What is left.** A program's late write gives no start, since nothing says what the formula's inputs were then. Nor does a write to an array's items, which are not replayed in turn.
+**What is left.** A program's late write gives no start, since nothing says what the formula's inputs were then. `lab/open/admitted/programs-lost-increment-loses-its-formulas-start.mjs` shows that. Nor does a write to an array's items, which are not replayed in turn.
