@@ -2013,3 +2013,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A delete that was sent again before an earlier undelete was rejected](resent-delete-is-rejected-before-an-undelete.md)
 - [A restore changes the rows of a field that became child rows](restore-changes-the-rows-of-a-field-that-became-child-rows.md)
 - [A revert misses a handover by a device whose clock is ahead](revert-misses-a-handover-by-a-device-whose-clock-is-ahead.md)
+- [All of the source's changes wait while one shard is down](source-stops-for-all-while-one-shard-is-down.md)

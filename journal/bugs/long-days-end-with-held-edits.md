@@ -11,4 +11,4 @@
 | 6010 | A new part, and then the move of its job | It was rejected. [That is mended](child-of-a-job-whose-move-is-lost-is-rejected.md) |
 
 **Why the first two are open.** Both are among [the edits that stay held](../../docs/reference/backups.md#edits-that-stay-held). Only the device's word says that the edit had once passed, and to take that would let a changed app write to any job after a restore.
-A cure needs a verdict that the cluster signs and the device keeps, which is a change to the protocol and to every client. It was not tried.
+A cure needs a verdict that the cluster signs and the device keeps, which is a change to the protocol and to every client. It was not tried. The script of the first is `lab/open/user/work-stays-held-if-a-reassignment-returns-before-a-handover.mjs`.

@@ -16,4 +16,4 @@ A history shows a said cell like a write, so the first version of this fix empti
 **The tests** are `TestAnEmptiedCellLeavesAFormulaThatHadGivenItsValue` and `TestNightlyUpsertsKeepTheirRulesOnRandomSchemas`. Its seeds 26, 8, 32986 and 40739 showed them.
 
 **The cost.** The first upsert of a cell that its formula gives makes one edit that changes nothing.
-A formula that reads other records still has the first fault. To say such a cell [had been tried](../what-a-row-said.md), and kept the formula's new value in place of the row's.
+A formula that reads other records still has the first fault. To say such a cell [had been tried](../what-a-row-said.md), and kept the formula's new value in place of the row's. Its script is `lab/open/office/cell-that-equals-a-formula-over-other-records-is-not-written.mjs`.
