@@ -11,6 +11,24 @@ import (
 )
 
 func TestADownloadThatItsShardCouldNotNoteStillCounts(t *testing.T) {
+	t.Run("his edit comes first", func(t *testing.T) { downloadOnALowDisk(t, func(*node) {}) })
+	t.Run("the node delivers its note unasked", func(t *testing.T) {
+		downloadOnALowDisk(t, func(n *node) {
+			paid, stop := context.WithCancel(t.Context())
+			defer stop()
+			go n.PayOwed(paid)
+			n.SaveOwed(paid, func(all routing.OwedNotes) error {
+				if len(all.Notes) == 0 {
+					stop()
+				}
+				return nil
+			})
+		})
+	})
+}
+
+// downloadOnALowDisk has Bo download a space that can store nothing. His node restarts, his job moves, and he then edits that.
+func downloadOnALowDisk(t *testing.T, pay func(*node)) {
 	n, _ := withJobs(t)
 	n.lowShards.Store(n.Of(a), true)
 	page := must.Get(n.Pull(t.Context(), &query.Pull{Space: a, Subject: "bo", Snapshot: true, MayWrite: true}))
@@ -30,15 +48,7 @@ func TestADownloadThatItsShardCouldNotNoteStillCounts(t *testing.T) {
 	n.lowShards.Clear()
 
 	n.moveJob("j", a, b)
-	go n.PayOwed(t.Context())
-	paid, stop := context.WithCancel(t.Context())
-	defer stop()
-	n.SaveOwed(paid, func(all routing.OwedNotes) error {
-		if len(all.Notes) == 0 {
-			stop()
-		}
-		return nil
-	})
+	pay(n)
 	for name, want := range map[string]string{"bo": "ok@b", "cy": "forbidden@b"} {
 		tablet := n.tablet(name, a)
 		n.expect(tablet.push(tablet.edit(update("j", `"count": 1`))), want)
