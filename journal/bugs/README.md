@@ -2014,3 +2014,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore changes the rows of a field that became child rows](restore-changes-the-rows-of-a-field-that-became-child-rows.md)
 - [A revert misses a handover by a device whose clock is ahead](revert-misses-a-handover-by-a-device-whose-clock-is-ahead.md)
 - [All of the source's changes wait while one shard is down](source-stops-for-all-while-one-shard-is-down.md)
+- [An edit is not retried if its refusal is heard after access has returned](edit-is-not-retried-if-its-refusal-is-heard-after-access-returns.md)
+- [A released increment was added to a colleague's later recount](released-increment-is-added-to-a-later-recount.md)

@@ -1,6 +1,7 @@
 package resolve_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -137,6 +138,28 @@ func TestOnlyARejectedEditThatBearsOnAFormulaExplainsItsFigure(t *testing.T) {
 		ana.Sync()
 		if open := s.Record(s.Translator().Catalog().Version(2).Table("jobs").Slot, "j").Conflicts; len(open) != conflicts {
 			t.Errorf("after %v there are %d conflicts", refused, len(open))
+		}
+	}
+}
+
+// Ana's addition is held. Bo then gives the sum a figure that does not rest on the one before.
+func TestAReleasedAdditionGivesWayToALaterRecount(t *testing.T) {
+	for name, count := range map[string]func(*lostHistory){
+		"a recount": func(h *lostHistory) { changeJob(h.bo, 1, lens.NamedOp{Recount: map[string]float64{"stock": 9}}) },
+		"a clearing and a figure": func(h *lostHistory) {
+			saveKnowingly(h.bo, "j", values{"stock": nil})
+			saveKnowingly(h.bo, "j", values{"stock": 9.0})
+		},
+	} {
+		h := newHistoryOf(values{"stock": 10.0}, stockOnly)
+		held := must.Get(h.ana.Edit(1, []lens.NamedOp{{Op: "update", Collection: "jobs", ID: "j", Increment: map[string]float64{"stock": 35}}}, false))
+		h.ana.Send(held, lens.RuleUndecided)
+		count(h)
+		if h.server.Release("ana", held); h.job() != `{"id":"j","stock":9}` || fmt.Sprint(h.conflicts()) != "[ana 1 lost to bo]" {
+			t.Errorf("after %s the job is %s, and the conflicts are %q", name, h.job(), h.conflicts())
+		}
+		if keepLostSides(h.ana); name == "a recount" && h.job() != `{"id":"j","stock":45}` {
+			t.Errorf("once her side is kept, the job is %s", h.job())
 		}
 	}
 }

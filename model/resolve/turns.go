@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // An op that was held, or that a restore lost, may arrive after ops that were made on top of it. Those were merged without it, and no
@@ -100,7 +101,16 @@ func (s *step) hasForgottenAny(ops []*field.Actor) bool {
 }
 
 // onlyRaces reports whether a held op seems to race with the later ones. It has had no turn, so they need not have been made on top of it.
+// That is of no account if one of them has recounted or cleared a sum, which ends every addition before it.
 func (s *step) onlyRaces(f *compiledField, w *lens.Write, r *turns) bool {
+	replaces := func(turn *step) bool {
+		return s.by.Turn().Before(turn.by.Turn()) && turn.op != nil && slices.ContainsFunc(turn.op.Writes, func(later lens.Write) bool {
+			return f.has(later.Slot) && (later.Value == value.Null || later.Base == "" && !turn.op.Create)
+		})
+	}
+	if f.Rule(f.index(w.Slot)) == schema.MergeSum && slices.ContainsFunc(r.steps, replaces) {
+		return false
+	}
 	isOnTop := func(turn *step) bool {
 		view := turn.by.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
 		return turn.by != s.by && (view.Saw(s.by) && !turn.by.HadHeardOfHold(s.by) || view.IsOwnProgram(s.by))

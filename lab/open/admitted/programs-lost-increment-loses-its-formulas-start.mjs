@@ -12,7 +12,7 @@ const n = await start([
 await n.edit(1, create("jobs", "j", { quote: 100 }));
 const [bo, backup] = [await n.device("bo", 2), await n.backup()];
 await bo.s.jobs.increment("j", "total", 5);
-await program.write(update("jobs", "j", { quote: 500 }));
+await program.write(update("jobs", "j", { quote: 500 }, { base: { quote: 100 } }));
 await program.write(update("jobs", "j", { total: 570 }, { base: { total: 500 } }), { version: 2 });
 await bo.sync();
 must((await total()) === 575, "another total");
