@@ -149,7 +149,7 @@ func Open(config Config) (*Client, error) {
 		config.Network.Proxy = http.ProxyFromEnvironment
 	}
 	c := &Client{
-		files:          files{writing: map[string]bool{}, reading: map[string]int{}},
+		files:          files{writing: map[string]bool{}, reading: map[string]int{}, fetching: map[*fileDownload]bool{}},
 		config:         config,
 		spaces:         map[string]*Space{},
 		wantsSync:      make(chan struct{}, 1),

@@ -11,7 +11,10 @@ import (
 // A download that is cut off leaves what had come in the cache, as a file of its own: see [keptFile.StartOf]. So that gives way,
 // and leaves with its space, as any cached file does. The next download asks only for the rest, and checks the hash of the whole.
 
-var errSpaceLeft = errors.New("the space has been left")
+var (
+	errSpaceLeft  = errors.New("the space has been left")
+	errFileErased = errors.New("the file has been erased")
+)
 
 // startsOf returns the files that hold the first bytes of another.
 func (c *Client) startsOf(hash string) (starts []*keptFile) {
@@ -48,6 +51,19 @@ func (d *fileDownload) skipStart() {
 	}
 }
 
+// watchForErasure keeps the file out of the cache if it is erased before the result is called.
+func (d *fileDownload) watchForErasure() (stop func()) {
+	c := d.space.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fetching[d] = false
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.fetching, d)
+	}
+}
+
 // store keeps the file, for which it has a function say why, or else as much as had come when the download was cut off.
 func (d *fileDownload) store(claim func(*keptFile) error) error {
 	c, content := d.space.client, io.Reader(untilCut{d})
@@ -55,7 +71,10 @@ func (d *fileDownload) store(claim func(*keptFile) error) error {
 		content = io.MultiReader(io.TeeReader(d.start, d.sum), content)
 	}
 	err := c.storeFile(content, func(f *keptFile) error {
-		if !d.isCut {
+		if c.fetching[d] {
+			c.erasing = true // its bytes have been written since
+			return errFileErased
+		} else if !d.isCut {
 			c.dropStartsOf(d.file.Hash, "")
 			return claim(f)
 		} else if !d.space.followed || f.Size == 0 {

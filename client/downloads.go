@@ -46,6 +46,7 @@ func (s *Space) OpenFile(ctx context.Context, ref string) (io.ReadCloser, error)
 	}
 	d, isFollowed := s.startDownload(ctx, file), locked(s.client, &s.followed)
 	if isFollowed {
+		defer d.watchForErasure()()
 		d.skipStart()
 	}
 	if err := d.resume(); err != nil || !isFollowed {
@@ -64,7 +65,7 @@ func (s *Space) OpenFile(ctx context.Context, ref string) (io.ReadCloser, error)
 	} else if local := s.client.openLocal(file); local != nil {
 		return local, nil
 	}
-	again := s.startDownload(ctx, file) // there is no room to keep it
+	again := s.startDownload(ctx, file) // there is no room to keep it, or the server will say that it has been erased
 	return again.orError(again.resume())
 }
 

@@ -51,6 +51,8 @@ type files struct {
 	writing map[string]bool      // the names of those that this launch has yet to finish
 	uploads map[string]*Upload   // by key
 	reading map[string]int       // how many readers each hash has
+	// fetching has the downloads that are to be kept, and whether the file of each has been erased since it began.
+	fetching map[*fileDownload]bool
 }
 
 func (f *keptFile) chunkKey(offset int64) string {
@@ -270,6 +272,11 @@ func (c *Client) eraseFile(space, hash string) {
 		c.release(f, space)
 	}
 	c.dropStartsOf(hash, "")
+	for d := range c.fetching {
+		if d.space.name == space && d.file.Hash == hash {
+			c.fetching[d] = true
+		}
+	}
 }
 
 // release deletes a file, unless there is another reason for it than one space.

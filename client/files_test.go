@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -182,4 +183,55 @@ func TestADownloadOutlastsTheBreaksOfItsLink(t *testing.T) {
 	}
 	_, there := w.open(config)
 	w.hasFile(there, ref, data)
+}
+
+// A waitingConn calls a function once, when it has carried so many bytes.
+type waitingConn struct {
+	net.Conn
+	left int
+	wait func()
+}
+
+func (c *waitingConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if c.left -= n; c.left < 0 {
+		c.wait()
+	}
+	return n, err
+}
+
+func TestAFileThatIsErasedDuringItsDownloadIsNotKept(t *testing.T) {
+	t.Parallel()
+	w, path, data := worldWithFiles(t), filepath.Join(t.TempDir(), "device.db"), photo(1, 40_000)
+	ana, s := w.open(w.config(1, client.NewMemory()))
+	ref := attach(ana, s, "a", data)
+	w.syncsOnce(ana)
+	file := must.Get(client.OpenFile(path))
+	t.Cleanup(func() { file.Close() })
+	config, begun, erased := w.config(1, file), make(chan struct{}), make(chan struct{})
+	wait := sync.OnceFunc(func() { close(begun); <-erased })
+	config.Network.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &waitingConn{conn, len(data) - 1, wait}, nil
+	}
+	bo, his := w.open(config)
+	w.syncsOnce(bo)
+	opened := make(chan error, 1)
+	go func() {
+		_, err := his.OpenFile(w.ctx, ref)
+		opened <- err
+	}()
+	<-begun
+	must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, jobs, "a", 1, model.Erase{}))
+	w.sync(bo)
+	close(erased)
+	if err := <-opened; err == nil {
+		t.Error("it has opened")
+	}
+	if w.syncsOnce(bo); bytes.Contains(must.Get(os.ReadFile(path)), data[:100]) {
+		t.Error("the device has the file")
+	}
 }
