@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/query"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -41,8 +42,11 @@ func (c *call) edit() (written, error) {
 	named := make([]lens.NamedOp, len(c.Ops))
 	for i, o := range c.Ops {
 		named[i] = lens.NamedOp{Op: o.Op, Collection: o.Collection, ID: o.ID, Parent: o.Parent, Set: c.fieldsOf(&o), Increment: o.Increment, Recount: o.Recount}
-		if err := c.checkDefaults(&o); err != nil {
-			return written{}, err
+		if o.isTypedCreate() {
+			var err error
+			if named[i].Set, err = c.createdFields(&o); err != nil {
+				return written{}, err
+			}
 		}
 		if o.Shown != nil {
 			named[i].Base, named[i].View = o.Shown.Fields, o.Shown.View
@@ -51,41 +55,50 @@ func (c *call) edit() (written, error) {
 	return wrote(c.space().Edit(named...))
 }
 
-// checkDefaults refuses a typed create of a live record that has another value in a field for which the host's type has its default,
-// null or an empty list. The host cannot tell whether the app gave that, so either to write it or to leave it out could lose a value.
-func (c *call) checkDefaults(o *op) error {
-	if o.Op != lens.Create.String() || o.Unchanged == nil {
-		return nil
-	}
-	live, _ := c.space().Get(o.Collection, o.ID)
-	if live == nil {
-		return nil
-	}
+func (o *op) isTypedCreate() bool { return o.Op == lens.Create.String() && o.Unchanged != nil }
+
+// createdFields returns what a typed create writes. The host leaves out each field that has its default, null or an empty list, since
+// it cannot tell whether the app gave that. If a live record has another value there, either to write it or to leave it out could lose
+// a value, so the create is refused. The app says that it means the value by setting it in the same edit.
+func (c *call) createdFields(o *op) (map[string]any, error) {
 	t, err := c.translator()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, path := range typedPaths(t.ShapeNamed(c.version.Number, o.Collection)) {
+	sh := t.ShapeNamed(c.version.Number, o.Collection)
+	if sh == nil {
+		return o.Set, nil
+	}
+	fields := c.withWholeEntries(sh, o.Set, o.Unchanged)
+	live, _ := c.space().Get(o.Collection, o.ID)
+	for _, path := range typedPaths(sh) {
 		fallback, present := lens.ValueAt(o.Unchanged, path), lens.ValueAt(live, path)
-		isSet := func(by op) bool { // by the create, or by another op of its edit
-			_, isGiven := lens.LookUp(by.Set, path)
-			return by.Collection == o.Collection && by.ID == o.ID && by.Shown == nil && isGiven
+		given, isSet := c.lastSet(o, path)
+		if _, isOwn := lens.LookUp(o.Set, path); live == nil && isSet && !isOwn && reflect.DeepEqual(given, fallback) {
+			fields = lens.WithValue(fields, path, given) // to set it would change nothing here, but the server may have the record
 		}
 		if items, isList := present.([]any); present == nil || isList && len(items) == 0 && fallback == nil {
 			continue
-		} else if !reflect.DeepEqual(fallback, present) && !slices.ContainsFunc(c.Ops, isSet) {
+		} else if !reflect.DeepEqual(fallback, present) && !isSet {
 			reason := fmt.Sprintf("%s %q exists, and create cannot tell whether to reset its %s to the default: use set or update", o.Collection, o.ID, path)
-			return &lens.Error{Code: lens.Invalid, Reason: reason}
+			return nil, &lens.Error{Code: lens.Invalid, Reason: reason}
 		}
 	}
-	return nil
+	return fields, nil
+}
+
+// lastSet returns the last value that the edit gives a field of an op's record, other than through a form.
+func (c *call) lastSet(o *op, path string) (_ any, isSet bool) {
+	for _, by := range slices.Backward(c.Ops) {
+		if v, isGiven := lens.LookUp(by.Set, path); isGiven && by.Collection == o.Collection && by.ID == o.ID && by.Shown == nil {
+			return v, true
+		}
+	}
+	return nil, false
 }
 
 // typedPaths returns those of a collection's fields and lists, but for the fields that get a value without the app's giving one.
 func typedPaths(sh *lens.Shape) (paths []string) {
-	if sh == nil {
-		return nil
-	}
 	for _, f := range sh.Shown {
 		if !f.IsStarted() && f.Slot.ID != sh.Position {
 			paths = append(paths, f.Path)
@@ -124,7 +137,43 @@ func (c *call) fieldsOf(o *op) map[string]any {
 			collectIDs(each.Shown.Fields, shown)
 		}
 	}
-	return sparing{c.version, shown}.object(o.Collection, "", fields, false)
+	isKnown := func(list, id string) bool { return shown[id] || c.hasEntry(list, id) }
+	return sparing{c.version, isKnown}.object(o.Collection, "", fields, false)
+}
+
+// hasEntry reports whether the device has an entry of a list, in any record, even if it has been removed.
+func (c *call) hasEntry(list, id string) bool {
+	if id == "" {
+		return false
+	} else if live, _ := c.space().Get(list, id); live != nil {
+		return true
+	}
+	removed, _ := c.space().Count(list, query.Query{Where: query.Where{"id": id}, Deleted: true})
+	return removed > 0
+}
+
+// withWholeEntries returns the fields of a typed create, in which each entry that the device has already is as the whole record gives it.
+// Its nulls and defaults are then not what a new entry would get anyway.
+func (c *call) withWholeEntries(sh *lens.Shape, fields, whole map[string]any) map[string]any {
+	for _, list := range sh.Lists {
+		entries, _ := lens.ValueAt(fields, list.List.Path).([]any)
+		wholes, _ := lens.ValueAt(whole, list.List.Path).([]any)
+		if len(entries) == 0 || len(entries) != len(wholes) || list.List.Scalar {
+			continue
+		}
+		entries = slices.Clone(entries)
+		for i := range entries {
+			entry, _ := entries[i].(map[string]any)
+			all, _ := wholes[i].(map[string]any)
+			if id, _ := entry["id"].(string); c.hasEntry(list.Name, id) {
+				entries[i] = sparing{c.version, c.hasEntry}.object(list.Name, "", all, false)
+			} else if entry != nil {
+				entries[i] = c.withWholeEntries(list, entry, all)
+			}
+		}
+		fields = lens.WithValue(fields, list.List.Path, entries)
+	}
+	return fields
 }
 
 func collectIDs(v any, ids map[string]bool) {
@@ -138,11 +187,11 @@ func collectIDs(v any, ids map[string]bool) {
 	}
 }
 
-// sparing leaves the null fields out of the entries that were not shown, as a host's create does. Its types have null for
+// sparing leaves the null fields out of the entries that are new, as a host's create does. Its types have null for
 // a field that the app has not given, which may start from a formula.
 type sparing struct {
 	version *schema.Version
-	shown   map[string]bool // by id
+	isKnown func(list, id string) bool
 }
 
 // object returns a copy of the fields of a record whose paths have a prefix.
@@ -165,7 +214,7 @@ func (s sparing) object(collection, prefix string, fields map[string]any, isNew 
 			for i, entry := range entries {
 				if entry, ok := entry.(map[string]any); ok {
 					id, _ := entry["id"].(string)
-					entries[i] = s.object(collection+"."+path, "", entry, !s.shown[id])
+					entries[i] = s.object(collection+"."+path, "", entry, !s.isKnown(collection+"."+path, id))
 				}
 			}
 			result[name] = entries

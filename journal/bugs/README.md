@@ -2016,3 +2016,13 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [All of the source's changes wait while one shard is down](source-stops-for-all-while-one-shard-is-down.md)
 - [An edit is not retried if its refusal is heard after access has returned](edit-is-not-retried-if-its-refusal-is-heard-after-access-returns.md)
 - [A released increment was added to a colleague's later recount](released-increment-is-added-to-a-later-recount.md)
+- [The Go client cached a photo that was erased while it was downloading](file-that-is-erased-during-its-download-is-cached.md)
+- [A form's new child shows in the space that its job has left](forms-child-shows-without-its-moved-job.md)
+- [A Go app that put an entry back destroyed a newer version's values, and dropped changes to its lists](go-entry-that-is-put-back-is-written-whole.md)
+- [Kotlin dropped the nulls of an entry that was put back or moved](kotlin-entry-that-is-put-back-keeps-a-cleared-value.md)
+- [During a catch-up, a live query can list a record that has gone](live-query-lists-a-record-that-has-gone.md)
+- [A moved job shows in neither space while its new one is quarantined](moved-job-shows-nowhere-while-its-new-space-is-quarantined.md)
+- [A paste wiped work that had reached an entry while it was cut](paste-wipes-work-that-reached-a-cut-entry.md)
+- [An SDK form deleted a nested entry that its values kept](sdk-form-deletes-a-check-that-it-has-moved.md)
+- [A second copy of another record's entry wrote over the first](second-copy-of-an-entry-overwrites-the-first.md)
+- [Kotlin's and Swift's `create` leave out a null if the device has not heard of the record](typed-create-of-an-unheard-id-keeps-a-null.md)

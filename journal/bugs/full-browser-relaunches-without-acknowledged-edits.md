@@ -7,3 +7,4 @@
 **The cause** has not been proved by a fix. The design below places it in the calls of `Store.discard`, in the SDK's `sync/connection.ts` and `sync/relay.ts`.
 
 **It is open,** and no fix has been tried. The design is to make those calls depend on `navigator.storage.estimate()`. The hard part is to know the size that the records will take.
+A later reading found a price too. Edits that are not discarded keep the storage over its quota, so no new edit can be saved. Today the device can go on saving, and `details.storage` says that records may be missing.

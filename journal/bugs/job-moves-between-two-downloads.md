@@ -28,4 +28,6 @@ We played four spaces that downloaded again and again, while 12 jobs moved among
 A feed of the log that waits at a departure for a downloading space cannot bring the arrivals behind that. Only a client that installed a download and a log together could show both jobs.
 In each case a feed owes another round before it is called level, so the device is not `synced` while it lacks the job.
 
+Two scripts show what remains, `lab/open/admitted/moving-job-shows-in-neither-space-after-brief-downloads.mjs` and `lab/open/admitted/moving-job-shows-in-neither-space-on-a-scoped-tablet.mjs`.
+
 **The tests** are in [the gateway](../../internal/edge/gateway/download_moves_test.go), and [with the SDK](../../lab/bugs/downloads-of-moving-records.test.js).

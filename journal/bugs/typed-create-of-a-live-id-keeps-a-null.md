@@ -13,4 +13,4 @@ To write the nulls would silently clear colleagues' work in an app that creates 
 
 **Cost.** An app that used `create` to change some fields of a live record now gets `invalid`, and must use `set`. If the device has not heard of the record, the create still leaves those values alone, as it leaves any that its user has not seen.
 
-**Review.** A model compared this with the documents of 0.4. Its SDK guide says that creating a live id updates it, and a Kotlin or Swift app that relies on that now fails whenever the record has any other value. Nothing is lost, and the changelog names `set` and `update` as the step. What is left has a script, `lab/open/native/kotlin-create-of-an-unheard-id-keeps-what-it-gives-as-null.mjs`.
+**Review.** A model compared this with the documents of 0.4. Its SDK guide says that creating a live id updates it, and a Kotlin or Swift app that relies on that now fails whenever the record has any other value. Nothing is lost, and the changelog names `set` and `update` as the step. What is left has [a page of its own](typed-create-of-an-unheard-id-keeps-a-null.md).

@@ -126,18 +126,24 @@ func (d *draft) copyIfTaken(w *wholeList, id string, fields map[string]any) (str
 		wasLive := !r.Deleted() || d.wholeLists().bases[lens.Key{Table: w.Slot, ID: id}].fields != nil
 		return r.Deleted() && d.isOwn(r.Last(lens.DeletedSlot)) || wasLive && d.takesOut(w.Shape, id)
 	}
-	if !r.Exists() || !isHidden() && (r.Text(w.Link.Slot) == w.parent || isFree()) {
+	isInReach := func() bool { return !isHidden() && (r.Text(w.Link.Slot) == w.parent || isFree()) }
+	if !r.Exists() || isInReach() && !d.wouldUndoHiddenWork(w, lens.Subject{ID: id, Record: r, Src: src}, fields) {
 		return id, fields
 	}
 	for src = d.now(); r.Exists(); {
 		id = mintID(w.Shape, w.parent+"/"+id, 0)
-		if r = src.Record(w.Slot, id); r.IsLive() && r.Text(w.Link.Slot) == w.parent && !isHidden() {
+		if r = src.Record(w.Slot, id); r.IsLive() && r.Text(w.Link.Slot) == w.parent && !isHidden() && !w.names(id) {
 			break
 		}
 	}
 	fields = maps.Clone(fields)
 	delete(fields, "id")
 	return id, fields
+}
+
+// names reports whether the wanted list has an entry under its own id.
+func (w *wholeList) names(id string) bool {
+	return slices.ContainsFunc(w.wanted, func(fields map[string]any) bool { return fields["id"] == any(id) })
 }
 
 // nameCopies is for a base that is the list as its author last saved it. If that copied another record's entry, it means the copy.
@@ -156,7 +162,7 @@ func (d *draft) nameCopies(w *wholeList) {
 			copied = next
 		}
 		isNamed := func(other map[string]any) bool { return other["id"] == any(copied) }
-		if copied != "" && !slices.ContainsFunc(w.base, isNamed) && !slices.ContainsFunc(w.wanted, isNamed) {
+		if copied != "" && !slices.ContainsFunc(w.base, isNamed) && !w.names(copied) {
 			rename(w.base, id, copied)
 			rename(w.wanted, id, copied)
 		}
@@ -172,7 +178,13 @@ func (d *draft) arrival(w *wholeList, id string, fields map[string]any) []step {
 	key, src := lens.Key{Table: w.Slot, ID: n.ID}, d.holding(w.Shape, n.ID)
 	r, was := src.Record(w.Slot, n.ID), d.wholeLists().bases[key]
 	if n.Base = was.fields; was.fields == nil && r.Deleted() {
-		return []step{{NamedOp: lens.NamedOp{Op: lens.Restore.String(), Collection: w.Name, ID: n.ID}, missed: d.missedByForm(w, r)}, n}
+		restore := step{NamedOp: lens.NamedOp{Op: lens.Restore.String(), Collection: w.Name, ID: n.ID}, missed: d.missedByForm(w, r)}
+		if !d.Program { // to write what has not changed would round, or clear, what only another version shows
+			had, _ := d.DocumentOf(w.Shape, lens.Subject{ID: n.ID, Record: r, Src: src})
+			n.Op, n.Set, n.inCreate = lens.Update.String(), changesIn(w.Shape, had, "", n.Set), true
+			n.missed = slices.Clone(restore.missed)
+		}
+		return []step{restore, n}
 	} else if was.fields == nil && d.recalls(key) {
 		was.parent = r.Text(w.Link.Slot)
 		was.fields, _ = d.DocumentOf(w.Shape, lens.Subject{ID: n.ID, Record: r, Src: src})
@@ -207,4 +219,18 @@ func (d *draft) missedByForm(w *wholeList, r *lens.Record) (missed []lens.Except
 		}
 	}
 	return missed
+}
+
+// wouldUndoHiddenWork reports whether to bring back a removed entry with some values could replace a colleague's work that has
+// reached it since. The restore would also close the conflict that tells of that work.
+func (d *draft) wouldUndoHiddenWork(w *wholeList, s lens.Subject, fields map[string]any) bool {
+	if d.Program || !s.Record.Deleted() || s.Record.Last(lens.DeletedSlot).Author != d.Device {
+		return false
+	}
+	cameLater := func(c lens.Conflict) bool { return c.Lost.Position > c.Won.Position && c.Lost.Author != d.Device }
+	if !slices.ContainsFunc(s.Record.Conflicts, cameLater) || d.wholeLists().bases[lens.Key{Table: w.Slot, ID: s.ID}].fields != nil {
+		return false
+	}
+	had, _ := d.DocumentOf(w.Shape, s)
+	return len(changesIn(w.Shape, had, "", fields)) > 0
 }
