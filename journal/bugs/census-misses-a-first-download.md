@@ -16,4 +16,4 @@ To make every return wait was rejected, since a fleet's returns are the busiest 
 
 **What it costs.** A first download waits for one commit, which runs beside its fetch and its meeting with the space. If the device's home shard is down, it waits a second. That was not measured.
 
-**What is left.** The census can still miss a return after more than half the retention, a first download in a storm of them, and one while its home shard is down, if the node is then killed within seconds.
+**What is left.** The census can still miss a return after more than half the retention, a first download in a storm of them, and one while its home shard is down, if the node is then killed within seconds. [A script](../../lab/open/admitted/file-is-collected-although-a-device-that-returned-names-it.mjs) showed the first in two runs of four, on a busy machine.
