@@ -94,8 +94,10 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 		default:
 			grounds = append(grounds, lens.RecordMissing)
 		}
-		// When a program's edit set out, the record may not yet have been in its space.
-		mayBeUnknown := p.Launch == 0 && p.In != p.Space && record != nil && cmp.Or(record.Home, p.In) != p.Space
+		// When an edit that gives only an id set out, the record may not yet have been in its space.
+		isUnsaid := func(made lens.Op) bool { return made.Key == a.Key && made.Home != a.Home }
+		isByID := p.Launch == 0 || !isParent && slices.ContainsFunc(p.edit.made(), isUnsaid)
+		mayBeUnknown := isByID && p.In != p.Space && record != nil && cmp.Or(record.Home, p.In) != p.Space
 		isOfAnotherFamily := r.nameOf(a.ID) != r.nameOf(ops[0].ID)
 		if len(r.replays) > 1 && (record != nil && !isMeant || isOfAnotherFamily && (record == nil || r.record(ops[0].Key) == nil || mayBeUnknown)) {
 			excuses = append(excuses, lens.Parted)

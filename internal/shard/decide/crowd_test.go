@@ -73,10 +73,12 @@ func (r *rig) withMarks(f func(*marks.Space)) {
 func TestARecordIsReadOnlyOnceForTheQuotaOfItsConflicts(t *testing.T) {
 	c := newCrowdOnAJob(t)
 	opened := func() (n int) {
+		isFull := true
 		c.withMarks(func(s *marks.Space) {
-			c.expect(s.ConflictsReach(c.key("j"), quota.Default.Conflicts()), false)
+			isFull = s.ConflictsReach(c.key("j"), quota.Default.Conflicts())
 			n = s.Opened()
 		})
+		c.expect(isFull, false)
 		return n
 	}
 	first := opened()
@@ -162,9 +164,11 @@ func raceOnFigures(t *testing.T, seed uint64) {
 			trimBoth(r, &full, r.head()/uint64(1+dice(3)))
 		case dice(5) == 0:
 			bytes := quota.OfConflicts(full.records[r.key("j")].Conflicts)
+			var reach []bool
 			r.withMarks(func(s *marks.Space) {
-				r.expect([]bool{s.ConflictsReach(r.key("j"), bytes), s.ConflictsReach(r.key("j"), bytes+1)}, []bool{true, false})
+				reach = []bool{s.ConflictsReach(r.key("j"), bytes), s.ConflictsReach(r.key("j"), bytes+1)}
 			})
+			r.expect(reach, []bool{true, false})
 		case dice(4) == 0:
 			crowd[i] = r.tablet(fmt.Sprint("tablet ", turn))
 		default:
