@@ -55,6 +55,8 @@ Neither the full fleet nor its migration was played again.
 A repair that changes one conflict logs its record's whole ledger and all its conflicts. Three replicas store that, every follower is sent the record, and the bytes bring folds forward. An entry with only the changed conflicts and claims would end that, and needs a new format.
 The sweep also replays each visible repair twice, and its own repairs still drop their records' heads.
 
+A later profile of that script, on a busy machine, showed no cheap gain. Of 36 s of the nodes' CPU, the sweep took 4.6 s, of which 2.4 s went into reading tails to find records that may need repair. The repairs before edits took 2.1 s, and folds 4.8 s. Nothing was changed.
+
 ## An independent test
 
 **Review.** A model played random races through publications, changes of merge setting, amendments, rollbacks, new rules and erasures of fields. Each story ran on a real node that stayed up, and on one that was restarted after each such step.

@@ -186,3 +186,23 @@ Its first run, on cores that tests were also using, gave the large edits 1,032 m
 | Texts of 28 KB, on two cores | 58, 70 | 65, 126 |
 
 We think that the gateway already does enough: a subject queues only 16 ms of priced work for a shard, and groups take turns for the next free place.
+
+## The whole run on release 0.5
+
+`make bench-contain` ran whole on a quiet machine of 32 cores, at 68f87f130, with its limits unchanged. **All 24 cases passed,** in eight minutes. Each figure is the worst of the three kinds of bystander.
+
+| Case | Ack p99, in ms | The largest node, in MB |
+|---|---|---|
+| No attack | 15 | 152 |
+| `moves` | 160 | 1,565 |
+| `repeats` | 93 | 512 |
+| `guest`; `far-guest` | 78; 72 | 1,320; 650 |
+| `bytes` | 71 | 1,306 |
+| `photos` | 69 | 174 |
+| `unread`; `followers`; `packed` | 67; 65; 64 | 1,207; 743; 1,001 |
+| `rereads` | 54 | 1,142 |
+| `idle` | 31 | 3,174, of the 4,096 allowed |
+| The other twelve | At most 32 | At most 1,117 |
+
+They also passed at a61c5d203, in three parts that ran side by side on ten cores each and shared a disk. The worst there were `photos` at 137 ms and `videos` at 131, and `moves` had 72. So it has passed twice, and `moves` varies by a factor of two.
+The case `parts` prints nothing of what its attacker got, so its row does not show that the attack took effect.

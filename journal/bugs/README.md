@@ -2026,3 +2026,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [An SDK form deleted a nested entry that its values kept](sdk-form-deletes-a-check-that-it-has-moved.md)
 - [A second copy of another record's entry wrote over the first](second-copy-of-an-entry-overwrites-the-first.md)
 - [Kotlin's and Swift's `create` leave out a null if the device has not heard of the record](typed-create-of-an-unheard-id-keeps-a-null.md)
+- [An item that a device wrote with no copy outlasted its own next write](item-of-an-edit-with-no-copy-outlasts-its-authors-next.md)

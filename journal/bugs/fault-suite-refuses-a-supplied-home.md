@@ -6,8 +6,8 @@
 
 **Cause.** The judge was out of date. Such a device cannot know the record's home, and since "Supply the home of a record that a device names but lacks" the space says it. The judge still took no home to mean the edit's own space.
 
-**Fix.** The judge works out that home from its own replay, by the rule that it has for programs, and only for an op with no cursor whose record the edit does not create. All other checks then run on that op. So the logged op must have exactly that home, and a rejection of it as missing is now a violation.
+**Fix.** The judge works out that home from its own replay, by the rule that it has for programs, and only for an op with no cursor whose record the edit does not create. All other checks then run on that op. So the logged op must have exactly that home, and a rejection of it as missing is now a violation. An edit of several records may be rejected as `parted` if such a record was not yet in its space when it set out, as a program's may. One of three longer runs needed that, and it has no test of its own.
 
-**Test.** `TestOnlyADeviceWithNoCopyMayLeaveAHomeUnsaid` in `lab/history`. The seed that had failed passes, and so do the next two.
+**Test.** `TestOnlyADeviceWithNoCopyMayLeaveAHomeUnsaid` in `lab/history`. The seed that had failed passes, and so do the next two. Two of the three longer runs pass, and the third has [another failure](item-of-an-edit-with-no-copy-outlasts-its-authors-next.md).
 
 **Cost.** None. The product has not changed.

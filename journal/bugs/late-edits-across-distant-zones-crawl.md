@@ -23,6 +23,8 @@ While records still move, most spans also stop at a late edit that has no visit,
 
 So the rest protects the other users of those spaces, and no constant mends this. We would next have senders take turns, with a gap between two spans of one space, and have a share say how many follow it. That changes a call between nodes.
 
+**A rough form of that design was then tried, and failed too.** A guest's stage was allowed twelve of its own commits, as if three shares followed. A sender that had waited over 200 ms for a rival's stage made the space slow for as long again, which was the gap. With six faults the run then drained, where it had left 553 edits pending. With all 25, a device still had 1,486, and the longest stall of a shard was 32 s. Each is one run on a busy machine, and the code was not kept. We did not log its spans. A gap does not make senders take turns, which is the part still untried, and a tag in the request would carry the count of shares past release 0.4.
+
 **Fix.** None yet. That run is kept as [a script](../../lab/open/limits/late-edits-across-distant-zones-crawl.mjs), and belongs in `make faults` once it passes. So does the same run without `--spans`, which left 909 edits pending. Moves with `--spans` and `--splits` passed on three seeds, and are in it.
 
 **Test.** The script.
