@@ -22,3 +22,5 @@
 
 **The cost.** The stream compares each sum with the unused columns behind it, and a comparison for a new sum's column reads the slot once more.
 A row without the proof still has a conflict: one whose copy fell behind or was null, one that another comparison has read since, and any after `--copy-again`.
+
+The first test failed now and then on a busy machine for that reason. It added its column before the source's first copy had ended, so that copy gave way and read the rows again. It now waits until the source follows.

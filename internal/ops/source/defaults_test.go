@@ -14,7 +14,7 @@ func TestAColumnsDefaultGivesWayToWhatIsTypedMeanwhile(t *testing.T) {
 		CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			WHILE NOT pg_try_advisory_xact_lock(1) LOOP PERFORM pg_sleep(0.005); END LOOP; RETURN NULL; END $$;
 		CREATE TRIGGER linger AFTER INSERT ON wo FOR EACH ROW EXECUTE FUNCTION linger()`)
-	w.start()()
+	w.startAndStop()
 	w.restore(w.backUp()) // after which the cluster is stricter about cursors
 	stop, gate := w.start(), must.Get(pgx.Connect(t.Context(), w.database))
 	must.Get(gate.Exec(t.Context(), "SELECT pg_advisory_lock(1)"))

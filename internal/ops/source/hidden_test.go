@@ -75,6 +75,7 @@ func TestAChildThatWasDeletedWhileHiddenStaysDeletedWhenItsParentIsInsertedAgain
 			s := w.source()
 			s.WriteBack = columns
 			w.follow(s)
+			w.hears("following")
 			w.settles()
 			w.writes("d1:a", "delete", "jobs", "j1", nil)
 			w.selects("j1 deleted", problems)

@@ -15,6 +15,7 @@ func TestASumsColumnThatIsSwappedForItsCopyAddsUpBothSides(t *testing.T) {
 			w := newWorld(t)
 			w.sql("UPDATE wo SET minutes = 0 WHERE id = 'j2'")
 			stop := w.start()
+			w.hears("following")
 			if !isFollowed {
 				stop()
 			}
@@ -38,6 +39,7 @@ func TestASumsColumnThatIsSwappedForItsCopyAddsUpBothSides(t *testing.T) {
 func TestACopyOfASumThatHasFallenBehindTakesNothingAwayUntold(t *testing.T) {
 	w := newWorld(t)
 	stop := w.start()
+	w.hears("following")
 	w.sql(copyMinutes)
 	w.books("j1", 90)
 	w.selects("100 10 10 10", allMinutes) // write-back leaves the copy as it is
@@ -50,6 +52,7 @@ func TestACopyOfASumThatHasFallenBehindTakesNothingAwayUntold(t *testing.T) {
 func TestAColumnThatHadASumsFigureAndWasDroppedIsNoCopyOfIt(t *testing.T) {
 	w := newWorld(t)
 	stop := w.start()
+	w.hears("following")
 	w.sql(copyMinutes)
 	w.passes()
 	const hasTwins = "SELECT data::jsonb ? 'twins' FROM shapeshift_source.state"
