@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -44,7 +43,7 @@ func (c *Client) Leave(name string) error {
 		}
 		left := &wire.Cursor{Space: name, Position: s.replica.Cursor, Time: s.replica.Time}
 		s.dropCopy()
-		s.keepOnlyStub()
+		s.keepOnlyStubs(anyEdit)
 		if s.followed = false; left.Position > 0 && c.hasEditsTo(name) {
 			s.left = left
 		}
@@ -52,20 +51,6 @@ func (c *Client) Leave(name string) error {
 		s.showCopy()
 		return nil
 	})
-}
-
-// keepOnlyStub is for a space that the device does not follow, and of whose erasures it would not hear. The stub of its last applied edit
-// has no values, and lets the app be told if a restore loses that.
-func (s *Space) keepOnlyStub() {
-	for len(s.history) > 1 || len(s.history) == 1 && s.history[0].notes.Reapplied {
-		s.forgetOldest()
-	}
-	for _, e := range s.history {
-		s.client.noteForgotten(e)
-		e.edit.TakeNotes(new(pending.Edit)) // values could be guessed from their digests
-		s.client.saveEdit(e)
-	}
-	s.trimHistory(1)
 }
 
 // Spaces returns the spaces that are followed: first those of this launch, and then those that earlier ones have not left.

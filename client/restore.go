@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -33,32 +34,64 @@ func (s *Space) downloadAgain(fingerprints map[uint32]string) {
 	s.client.dropStaged(s)
 }
 
-// trimHistory forgets the oldest applied edits, until the rest take at most so many bytes. It keeps a stub of the last that it
-// forgets, so that the app is told if a restore loses those.
+// trimHistory forgets the oldest applied edits, until the rest take at most so many bytes. Unless that is 0, it keeps a stub of each user's
+// last that it forgets, so that the app is told if a restore loses those.
 func (s *Space) trimHistory(bytes int) {
-	for len(s.history) > 0 && (s.historyBytes > bytes || bytes == 0) {
-		e := s.history[0]
-		if size := len(e.body); bytes > 0 && s.historyBytes-size <= bytes && !e.notes.Reapplied {
-			if e.edit.Stub() {
-				e.body = e.edit.Body()
-				s.historyBytes += len(e.body) - size
-				s.client.saveEdit(e)
-			}
-			return
-		}
-		s.forgetOldest()
+	count := 0
+	for rest := s.historyBytes; count < len(s.history) && (rest > bytes || bytes == 0); count++ {
+		rest -= len(s.history[count].body)
 	}
+	old := s.history[:count]
+	var stubs []*Edit
+	if bytes > 0 {
+		stubs = lastOfEachUser(old)
+	}
+	s.leaveOnly(stubs, old)
+	gone := count - len(stubs)
+	clear(old)
+	copy(old[gone:], stubs)
+	s.history = s.history[gone:]
 }
 
-// forgetHistoryOf forgets some users' applied edits. Those of the others may yet be needed after a restore.
-func (s *Space) forgetHistoryOf(users []string) {
-	s.history = slices.DeleteFunc(s.history, func(e *Edit) bool {
-		isTheirs := slices.Contains(users, e.notes.User)
-		if isTheirs {
-			s.release(e)
+// keepOnlyStubs is for applied edits whose values must leave the device. Of those that go, each user keeps a stub of their last.
+func (s *Space) keepOnlyStubs(goes func(*Edit) bool) {
+	old := slices.DeleteFunc(slices.Clone(s.history), func(e *Edit) bool { return !goes(e) })
+	stubs := lastOfEachUser(old)
+	for _, e := range stubs {
+		s.client.noteForgotten(e)
+		e.edit.TakeNotes(new(pending.Edit)) // values could be guessed from their digests
+		s.client.saveEdit(e)
+	}
+	s.history = slices.DeleteFunc(s.history, func(e *Edit) bool { return goes(e) && !slices.Contains(stubs, e) })
+	s.leaveOnly(stubs, old)
+}
+
+// lastOfEachUser returns the last of some edits that each user made, since only a user's own token can send a stub.
+func lastOfEachUser(edits []*Edit) (last []*Edit) {
+	for _, e := range edits {
+		if e.notes.Reapplied || len(e.edit.Ops) == 0 {
+			continue
 		}
-		return isTheirs
-	})
+		if i := slices.IndexFunc(last, func(known *Edit) bool { return known.notes.User == e.notes.User }); i < 0 {
+			last = append(last, e)
+		} else if e.id > last[i].id {
+			last[i] = e
+		}
+	}
+	return last
+}
+
+// leaveOnly makes stubs of some of the old edits of the history, and releases the others.
+func (s *Space) leaveOnly(stubs, old []*Edit) {
+	for _, e := range old {
+		if size := len(e.body); !slices.Contains(stubs, e) {
+			s.release(e)
+		} else if e.edit.Stub() {
+			e.body = e.edit.Body()
+			s.historyBytes += len(e.body) - size
+			s.client.saveEdit(e)
+		}
+	}
 }
 
 func (s *Space) forgetOldest() {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -92,12 +94,64 @@ func TestASignOutSparesTheAppliedEditsOfAColleagueWhosePartItsCopyHasReplaced(t 
 		echo(t, c, must.Get(c.Space(here).Create("jobs", user, nil)))
 	}
 	must.Get(c.SignOut(true))
-	if history := c.Space(here).history; len(history) != 1 || history[0].notes.User != "bo" {
-		t.Errorf("the history has %d edits", len(history))
+	if got := keptOf(c); got != "bo:bo ana:stub of ana " {
+		t.Errorf("the history has %s", got)
 	}
 	must.Do(t, c.SetUser("bo", nil))
-	if must.Get(c.SignOut(true)); len(c.Space(here).history) > 0 {
-		t.Error("his edit outlasts his own sign-out")
+	if must.Get(c.SignOut(true)); keptOf(c) != "bo:stub of bo ana:stub of ana " {
+		t.Errorf("after his own sign-out, the history has %s", keptOf(c))
+	}
+}
+
+func keptOf(c *Client) (all string) {
+	for _, e := range c.Space(here).history {
+		if all += e.notes.User + ":"; e.edit.IsStub() {
+			all += "stub of "
+		}
+		all += e.edit.Ops[0].ID + " "
+	}
+	return all
+}
+
+func TestLeavingKeepsAStubOfTheLastEditThatEachUserMade(t *testing.T) {
+	c := tabletOf(t, NewMemory(), "")
+	for _, user := range []string{"bo", "ana"} {
+		must.Do(t, c.SetUser(user, nil))
+		for _, id := range []string{"first", "last"} {
+			echo(t, c, must.Get(c.Space(here).Create("jobs", user+"-"+id, nil)))
+		}
+	}
+	slices.Reverse(c.Space(here).history) // an edit that lingers enters it after later ones
+	if must.Do(t, c.Leave(here)); keptOf(c) != "ana:stub of ana-last bo:stub of bo-last " {
+		t.Errorf("the history has %s", keptOf(c))
+	}
+}
+
+func TestAHistoryThatIsTooLongKeepsAStubForEachUser(t *testing.T) {
+	c := tabletOf(t, NewMemory(), "")
+	for i, user := range []string{"bo", "ana", "ana", "ana"} {
+		must.Do(t, c.SetUser(user, nil))
+		echo(t, c, must.Get(c.Space(here).Create("jobs", strconv.Itoa(i), nil)))
+	}
+	s := c.Space(here)
+	must.Do(t, c.update(func() error { s.trimHistory(len(s.history[3].body)); return nil }))
+	if got := keptOf(c); got != "bo:stub of 0 ana:stub of 2 ana:3 " {
+		t.Errorf("the history has %s", got)
+	}
+}
+
+func TestAStubThatIsForbiddenIsListedAsLost(t *testing.T) {
+	c := tabletOf(t, NewMemory(), "ana")
+	e := must.Get(c.Space(here).Create("jobs", "j", nil))
+	echo(t, c, e)
+	must.Do(t, c.Leave(here))
+	must.Do(t, c.update(func() error {
+		err := c.startOver(c.identity.Epoch + 1)
+		c.decide(e, wire.Verdict{Code: lens.Forbidden, Reason: "the token does not allow writing to " + here})
+		return err
+	}))
+	if listed := c.Rejected(); len(listed) != 1 || listed[0].Rejection().Code != lens.Lost {
+		t.Errorf("it lists %v", listed)
 	}
 }
 

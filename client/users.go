@@ -56,7 +56,7 @@ func (c *Client) removeUser() {
 	c.saveIdentity()
 	for _, s := range c.spaces {
 		if len(s.readers) == 0 || slices.Equal(s.readers, []string{c.config.User}) {
-			s.forgetHistoryOf(c.identity.Removed)
+			s.keepOnlyStubs(func(e *Edit) bool { return slices.Contains(c.identity.Removed, e.notes.User) }) // a restore may need the others' edits
 		}
 		s.removeReader()
 	}

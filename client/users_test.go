@@ -66,8 +66,17 @@ func TestATabletChangesHandsWhileItIsOpen(t *testing.T) {
 	if unsent := must.Get(c.SignOut(true)); unsent > 0 || len(c.Unsent()) > 0 {
 		t.Errorf("there is unsent %v", c.Unsent())
 	}
-	if stored := must.Get(storage.Load()); has(stored, "record") || has(stored, "page") || has(stored, "edit") {
-		t.Error("once its last user has gone, the tablet still holds the space")
+	stored := must.Get(storage.Load())
+	edits := 0
+	for key, value := range stored {
+		if bytes.Contains(value, []byte(ref)) {
+			t.Errorf("%s still has what she wrote", key)
+		} else if has(map[string][]byte{key: value}, "edit") {
+			edits++
+		}
+	}
+	if has(stored, "record") || has(stored, "page") || edits != 2 {
+		t.Errorf("once its last user has gone, the tablet still holds the space, or %d edits in place of a stub for each user", edits)
 	}
 	_, theirs := d.user("cy", crewA)
 	d.hasFile(theirs, ref, secret)

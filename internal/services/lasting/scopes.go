@@ -10,6 +10,7 @@ import (
 )
 
 // ErrScopesRevoked is the reason that a token with a part of a space is given.
+// The TypeScript SDK knows it by its first words, and keeps its user's applied edits.
 var ErrScopesRevoked = errors.New("the cluster has gone back to scopes that may have been narrowed since, " +
 	"so no part of a space is served until an admin runs `shapeshift rules publish`")
 

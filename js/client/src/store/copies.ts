@@ -2,7 +2,7 @@
 
 import { START, type Cursor, type Key, type Op } from "../lens/index.js";
 import { dropAllConflicts, endStagedConflicts } from "./conflicts.js";
-import { addToHistory, appliedEdits, takeHistoryOf } from "./history.js";
+import { addToHistory, stubsOf, takeHistoryOf, type DecidedEdit } from "./history.js";
 import { chunks, cursorOf, DAMAGED, FORMER, noteErasure } from "./layout.js";
 import { QUEUE, READERS, SPACES, UNKNOWN_EPOCH, type WrittenEdit } from "./layout.js";
 import { forgetArrivals } from "./places.js";
@@ -13,7 +13,10 @@ export function keep(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0, epoch: 0 });
 }
 
-/** Frees the server's records. Pending and rejected edits stay, and so do the applied edits of any users that it `spares`. */
+/**
+ * Frees the server's records. Pending and rejected edits stay, and so do the applied edits of any users that it `spares`.
+ * Each other user keeps a stub, so that the app is told if a restore loses their work.
+ */
 export function forget(tx: Transaction, space: string, spares?: (user: string) => boolean): void {
   if (tx.before.all(chunks(space)).size > 0) noteErasure(tx);
   const cursor = cursorOf(tx, space);
@@ -21,23 +24,15 @@ export function forget(tx: Transaction, space: string, spares?: (user: string) =
   const last = [...tx.all(QUEUE)].findLast(([, edit]) => edit.space === space && isPending(edit));
   if (cursor && last) tx.put(QUEUE, last[0], { ...last[1], read: { cursor, time } });
   tx.records.clear(space);
-  const spared = takeHistoryOf(tx, space).filter(([, { user }]) => spares?.(user));
   for (const bucket of [SPACES, DAMAGED, FORMER, READERS]) tx.delete(bucket, space);
   dropAllConflicts(tx, space);
   const isKept = (key: Key) => [...tx.all(SPACES)].some(([other]) => tx.records.peek(other, key));
   forgetArrivals(tx, space, isKept);
-  const applied = [...dropApplied(tx)].filter(
-    ([, edit]) => edit.space !== space || spares?.(edit.user),
-  );
-  if ([...spared, ...applied].some(([, edit]) => edit.space === space)) keep(tx, space);
-  addToHistory(tx, [...spared, ...applied]);
-}
-
-/** Forgets a space for the app. A stub of its last applied edit stays, so that the app is told if a restore loses that. */
-export function leave(tx: Transaction, space: string): void {
-  const last = appliedEdits(tx, space).slice(-1);
-  forget(tx, space);
-  if (appliedEdits(tx, space).length === 0) addToHistory(tx, last);
+  const edits = [...takeHistoryOf(tx, space), ...dropApplied(tx)];
+  const goes = ([, edit]: [string, DecidedEdit]) => edit.space === space && !spares?.(edit.user);
+  const spared = edits.filter((each) => !goes(each));
+  if (spared.some(([, edit]) => edit.space === space)) keep(tx, space);
+  addToHistory(tx, [...stubsOf(edits.filter(goes)), ...spared]);
 }
 
 /** Has a space downloaded again. Its sound records stay on show until then. */

@@ -1,12 +1,12 @@
 // Starting again with a cluster that has been restored, or with another.
 
-import { keyOfOp, nameOfOp, type Again, type Op, type Version } from "../lens/index.js";
+import { keyOfOp, nameOfOp, type Again, type Version } from "../lens/index.js";
 import { disowned, rewind } from "./copies.js";
 import { takeHistory, type DecidedEdit } from "./history.js";
 import { ARRIVALS, BUNDLES, CATALOG, CONFLICTS, device, FORMER, QUEUE } from "./layout.js";
 import { REJECTED, SPACES, UNKNOWN_EPOCH, updateDevice } from "./layout.js";
 import type { QueuedEdit, WrittenEdit } from "./layout.js";
-import { asWritten } from "./queue.js";
+import { asWritten, isStub } from "./queue.js";
 import type { Transaction } from "./rows.js";
 import { sumPinner } from "./sums.js";
 import { tied } from "./ties.js";
@@ -87,8 +87,6 @@ function requeue(
     tx.put(QUEUE, key, again.ops.length > 0 ? again : undefined);
   }
 }
-
-const isStub = ({ again }: Op) => again?.rejected === "lost";
 
 /** Returns an edit as it is sent after a restore: each op says what became of it in the history that may be lost. `ended` is the epoch of that. */
 export function afterRestore(

@@ -7,9 +7,9 @@ import { shapeshift, startCluster } from "./cluster.js";
 import { launch, scratchDir } from "./device.js";
 import { generate } from "./schemas.js";
 
-const MEDIA = join(import.meta.dirname, "../media");
+export const MEDIA = join(import.meta.dirname, "../media");
 export const [DEPOT, REPORTS] = ["north:depot", "north:reports"];
-const SCOPES = `version: 1
+export const SCOPES = `version: 1
 scopes:
   - { collection: jobs, match: [{ record: title, token: auth.sub }] }
 `;
