@@ -14,7 +14,7 @@
 
 **Cost.** The header of a space that has had such a command is up to 131 bytes longer.
 
-**What it does not cover.** A try that is 16 commands late, one that a node of 0.4 handles, and a command of which no try succeeded. Other commands have no key. None was seen to be undone in this way, but `cluster add` and `cluster remove` were not tried.
+**What it does not cover.** A try that is 16 commands late, one that a node of 0.4 handles, and a command of which no try succeeded. Other commands had no key, and [were later found to be repeated too](a-paused-node-repeats-a-command.md).
 
 **Review.** An independent test by a model gave 960 commands to three real nodes, during an upgrade from 0.4, a way back and a second upgrade. Each was obeyed, and nodes of 0.4 read the longer header. A backup kept a quarantine.
 It mended [a release that was dropped for sharing a quarantine's key](a-release-with-a-quarantines-key-is-dropped.md), and [the case of an empty space](a-late-release-of-an-empty-space-ends-a-quarantine.md).

@@ -112,7 +112,7 @@ func (s *Server) revoke(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	cutoff, err := s.Revocations.Revoke(ctx, in.Subject)
+	cutoff, err := s.Revocations.Revoke(ctx, in.Subject, s.checkTry)
 	if cutoff.IsZero() {
 		return err
 	}

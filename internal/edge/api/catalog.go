@@ -59,7 +59,9 @@ func (s *Server) evolve(ctx context.Context, by string, command command) (change
 	defer cancel()
 	var entry schema.Entry
 	err = s.Shards.Evolve(ctx, func(catalog *schema.Catalog) (_ schema.Entry, _ bool, err error) {
-		if entry, changed, err = command(catalog); err != nil {
+		if err := s.checkTry(ctx); err != nil {
+			return entry, false, err
+		} else if entry, changed, err = command(catalog); err != nil {
 			return entry, false, refused(err)
 		}
 		if err := s.Cluster.Require(cluster.ExpressionGates[entry.Level()-1]); err != nil {

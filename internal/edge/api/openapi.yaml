@@ -496,6 +496,7 @@ paths:
     post:
       operationId: publish
       summary: Publish those of the files that are not published yet
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         required: true
         content:
@@ -517,6 +518,7 @@ paths:
     post:
       operationId: amend
       summary: Replace a published version's lens functions
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         required: true
         content:
@@ -536,6 +538,7 @@ paths:
     post:
       operationId: rollback
       summary: Withdraw a version and its descendants, and perhaps amend it
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         required: true
         content:
@@ -554,6 +557,7 @@ paths:
     post:
       operationId: retire
       summary: Refuse apps at a version
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         required: true
         content:
@@ -566,6 +570,7 @@ paths:
       operationId: eraseField
       summary: Erase the values of a removed field, in every space
       description: It is refused while a rule, or a version that is not retired, depends on the field.
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         required: true
         content:
@@ -673,6 +678,7 @@ paths:
     post:
       operationId: publishRules
       summary: Replace the rules
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         required: true
         content:
@@ -955,6 +961,7 @@ paths:
     post:
       operationId: revokeTokens
       summary: Take back every token that has been issued to a subject so far
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         content: &revocation
           application/json:
@@ -1320,6 +1327,7 @@ paths:
     post:
       operationId: addNodes
       summary: Take back nodes that were removed; a new node joins by itself
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody: &members
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Members" } } }
@@ -1333,6 +1341,7 @@ paths:
     post:
       operationId: removeNodes
       summary: Move the replicas of nodes elsewhere, and then forget those nodes
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody: *members
       responses: *accepted
 
@@ -1340,6 +1349,7 @@ paths:
     post:
       operationId: splitShard
       summary: Give half of a shard's spaces to a new shard; edits to them wait while they are copied
+      parameters: [$ref: "#/components/parameters/command", $ref: "#/components/parameters/givenUp"]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Split" } } }
@@ -1470,6 +1480,16 @@ components:
       description: Paths under /v1/admin need the scope shapeshift:admin.
 
   parameters:
+    command:
+      name: Shapeshift-Command
+      in: header
+      description: A random key of at most 64 bytes, which is the same in each try of one command.
+      schema: { type: string }
+    givenUp:
+      name: Shapeshift-Given-Up
+      in: header
+      description: How many earlier tries with that key got no answer from a node. Once a try has acted, any with a smaller number is refused.
+      schema: { type: integer }
     deleted:
       name: deleted
       in: query

@@ -23,10 +23,15 @@ func (p *pausedNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (p *pausedNode) wake(t *testing.T) {
-	response := must.Get(http.DefaultTransport.RoundTrip(p.unread.WithContext(t.Context())))
-	if must.Do(t, response.Body.Close()); response.StatusCode != http.StatusOK {
-		t.Fatal(response.Status)
+	if status := p.answer(t); status != http.StatusOK {
+		t.Fatal(status)
 	}
+}
+
+func (p *pausedNode) answer(t *testing.T) (status int) {
+	response := must.Get(http.DefaultTransport.RoundTrip(p.unread.WithContext(t.Context())))
+	must.Do(t, response.Body.Close())
+	return response.StatusCode
 }
 
 func TestANodeThatWakesDoesNotUndoALaterQuarantineOrRelease(t *testing.T) {

@@ -12,9 +12,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// commandHeader has a key that is the same in each try of one command.
-const commandHeader = "Shapeshift-Command"
-
 // quarantine sets a space aside, or releases it.
 func (s *Server) quarantine(c *call) error {
 	space, err := c.space()
@@ -27,7 +24,7 @@ func (s *Server) quarantine(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
-	if err := s.Shards.QuarantineOnce(ctx, space, in.Quarantined, c.r.Header.Get(commandHeader)); err != nil {
+	if err := s.Shards.QuarantineOnce(ctx, space, in.Quarantined, c.r.Header.Get(model.CommandHeader)); err != nil {
 		return err
 	}
 	s.Logger.Info("an operator changed a quarantine", "space", space, "quarantined", in.Quarantined, "by", c.grant.Subject)

@@ -24,7 +24,7 @@ func TestANodeWhoseDiskHangsFromItsStartHearsOfEveryRevocation(t *testing.T) {
 	well, sick := revocation.Open(member, t.TempDir(), logger), revocation.Open(member, dir, logger)
 	pipe := filepath.Join(dir, "revocations.json.new")
 	must.Do(t, syscall.Mkfifo(pipe, 0o600)) // to open it for writing waits for a reader
-	must.Get(well.Revoke(t.Context(), "ana"))
+	must.Get(well.Revoke(t.Context(), "ana", allow))
 
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup
@@ -43,6 +43,8 @@ func TestANodeWhoseDiskHangsFromItsStartHearsOfEveryRevocation(t *testing.T) {
 		}
 	}
 	await("ana")
-	must.Get(well.Revoke(ctx, "ben"))
+	must.Get(well.Revoke(ctx, "ben", allow))
 	await("ben")
 }
+
+func allow(context.Context) error { return nil }

@@ -215,12 +215,14 @@ func (l *List) read(ctx context.Context, list func(context.Context, string, uint
 
 // Revoke takes back every token that has been issued to a subject so far. A token says when it was issued
 // only to the second, so Revoke returns once that second is over, and any token issued afterwards is good.
-// If it fails and returns a cutoff, that may be in force all the same.
-func (l *List) Revoke(ctx context.Context, subject string) (cutoff time.Time, err error) {
+// If it fails and returns a cutoff, that may be in force all the same. check is asked before each attempt, and its error ends the call.
+func (l *List) Revoke(ctx context.Context, subject string, check func(context.Context) error) (cutoff time.Time, err error) {
 	for err = cluster.ErrConflict; errors.Is(err, cluster.ErrConflict); {
 		var length uint64
 		if length, err = l.refresh(ctx); err != nil {
 			return cutoff, err
+		} else if err := check(ctx); err != nil {
+			return time.Time{}, err // any earlier attempt has met a conflict
 		}
 		cutoff = time.Unix(max(time.Now().Unix(), l.All()[subject]), 0)
 		item, _ := json.Marshal(auth.Cutoffs{subject: cutoff.Unix()}) // it holds only text and a whole number

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -94,6 +93,7 @@ func (c *Client) persistWith(
 		if !mayPass(err) {
 			return response, err
 		}
+		commandOf(ctx).noteFailure(err)
 		c.node.CompareAndSwap(node, node+1)
 		hasUntried := c.Patience > 0 && tries < len(c.URLs) // one node that says nothing can use up all the patience
 		if !hasUntried && !time.Now().Before(deadline) || !pause.For(ctx, delay) {
@@ -138,15 +138,6 @@ func (c *Client) try(ctx context.Context, node uint32, method, path, contentType
 	return response, nil
 }
 
-const commandHeader = "Shapeshift-Command"
-
-type commandKey struct{}
-
-// asOneCommand gives all tries of a request one key. A try that has been given up may still be carried out, when its node wakes.
-func asOneCommand(ctx context.Context) context.Context {
-	return context.WithValue(ctx, commandKey{}, rand.Text())
-}
-
 func (c *Client) send(ctx context.Context, base, method, path, contentType string, body io.Reader) (*http.Response, error) {
 	address := strings.TrimSuffix(base, "/") + path
 	request, err := http.NewRequestWithContext(ctx, method, address, body)
@@ -158,9 +149,7 @@ func (c *Client) send(ctx context.Context, base, method, path, contentType strin
 	}
 	request.Header.Set(pulseHeader, "space")
 	request.Header.Set(problemHeader, "line")
-	if key, ok := ctx.Value(commandKey{}).(string); ok {
-		request.Header.Set(commandHeader, key)
-	}
+	commandOf(ctx).mark(request)
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}

@@ -16,7 +16,7 @@ func (c *Client) EraseRecord(ctx context.Context, space, collection, id string, 
 
 // EraseField erases a field in every space.
 func (c *Client) EraseField(ctx context.Context, field model.EraseField) (model.Evolved, error) {
-	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/erase", field)
+	return Post[model.Evolved](asOneCommand(ctx), c, "/v1/admin/catalog/erase", field)
 }
 
 // Erasures reads a page of the cluster's erasures. after is "" or the Next of the page before.

@@ -38,8 +38,9 @@ func (c *Client) Catalog(ctx context.Context) (model.Catalog, error) {
 // Publish publishes those of the files that are not published yet.
 // Hundreds of versions can take longer than the client or a proxy waits for an answer, so it asks again for as long as the catalog grows.
 func (c *Client) Publish(ctx context.Context, files ...model.File) (model.Evolved, error) {
+	command := asOneCommand(ctx)
 	for entries := 0; ; {
-		evolved, err := Post[model.Evolved](ctx, c, "/v1/admin/catalog/publish", model.Publish{Files: files, AllowLoss: c.AllowLoss})
+		evolved, err := Post[model.Evolved](command, c, "/v1/admin/catalog/publish", model.Publish{Files: files, AllowLoss: c.AllowLoss})
 		if late, ok := errors.AsType[net.Error](err); !(ok && late.Timeout()) && !isFromProxy(err, http.StatusGatewayTimeout) {
 			return evolved, err
 		}
@@ -53,18 +54,18 @@ func (c *Client) Publish(ctx context.Context, files ...model.File) (model.Evolve
 
 // Amend replaces the lens functions of the file's version.
 func (c *Client) Amend(ctx context.Context, file model.File) (model.Evolved, error) {
-	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/amend", model.Amend{File: file, AllowLoss: c.AllowLoss, Force: c.Force})
+	return Post[model.Evolved](asOneCommand(ctx), c, "/v1/admin/catalog/amend", model.Amend{File: file, AllowLoss: c.AllowLoss, Force: c.Force})
 }
 
 // Rollback withdraws a version and its descendants. amend may be nil.
 func (c *Client) Rollback(ctx context.Context, version uint32, amend *model.File) (model.Evolved, error) {
 	request := model.Rollback{Version: version, Amend: amend, AllowLoss: c.AllowLoss, Force: c.Force}
-	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/rollback", request)
+	return Post[model.Evolved](asOneCommand(ctx), c, "/v1/admin/catalog/rollback", request)
 }
 
 // Retire refuses apps at a version from now on.
 func (c *Client) Retire(ctx context.Context, version uint32) (model.Evolved, error) {
-	return Post[model.Evolved](ctx, c, "/v1/admin/catalog/retire", model.Retire{Version: version})
+	return Post[model.Evolved](asOneCommand(ctx), c, "/v1/admin/catalog/retire", model.Retire{Version: version})
 }
 
 // Spaces ranges over every space of the cluster. An error ends it.
@@ -124,16 +125,16 @@ func (c *Client) DeclareDestroyed(ctx context.Context, addresses ...string) erro
 
 // SplitShard begins to split a shard in two.
 func (c *Client) SplitShard(ctx context.Context, shard uint32) error {
-	_, err := Post[model.Split](ctx, c, "/v1/admin/cluster/split", model.Split{Shard: shard})
+	_, err := Post[model.Split](asOneCommand(ctx), c, "/v1/admin/cluster/split", model.Split{Shard: shard})
 	return err
 }
 
 func (c *Client) changeMembers(ctx context.Context, verb string, addresses []string) error {
-	_, err := Post[model.Members](ctx, c, "/v1/admin/cluster/"+verb, model.Members{Addresses: addresses})
+	_, err := Post[model.Members](asOneCommand(ctx), c, "/v1/admin/cluster/"+verb, model.Members{Addresses: addresses})
 	return err
 }
 
 // Revoke takes back every token that has been issued to a subject so far.
 func (c *Client) Revoke(ctx context.Context, subject string) (model.Revocation, error) {
-	return Post[model.Revocation](ctx, c, "/v1/admin/tokens/revoke", model.Revocation{Subject: subject})
+	return Post[model.Revocation](asOneCommand(ctx), c, "/v1/admin/tokens/revoke", model.Revocation{Subject: subject})
 }

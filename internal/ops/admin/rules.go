@@ -15,7 +15,7 @@ func (c *Client) Rules(ctx context.Context) (model.Rules, error) {
 
 // PublishRules replaces the rules with those in a file.
 func (c *Client) PublishRules(ctx context.Context, file model.File) (model.Evolved, error) {
-	return Post[model.Evolved](ctx, c, "/v1/admin/rules/publish", model.PublishRules{File: file})
+	return Post[model.Evolved](asOneCommand(ctx), c, "/v1/admin/rules/publish", model.PublishRules{File: file})
 }
 
 // TryRules says what a rules file would have made of recent edits, and changes nothing.

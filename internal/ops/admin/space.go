@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"iter"
 	"net/http"
@@ -160,18 +161,21 @@ func (c *Client) Quarantine(ctx context.Context, space string, quarantined bool)
 
 // Move moves a record to another space.
 func (c *Client) Move(ctx context.Context, space, collection, id string, version uint32, to string) (model.Moved, error) {
-	return c.MoveAs(ctx, space, collection, id, version, model.Move{To: to})
+	return c.MoveOnce(ctx, space, collection, id, version, to, "")
 }
 
 // MoveOnce is [Client.Move] under a key. To repeat it moves nothing, even if the record has come back.
 func (c *Client) MoveOnce(ctx context.Context, space, collection, id string, version uint32, to, key string) (model.Moved, error) {
-	path := fmt.Sprintf("%s?version=%d&key=%s", spacePath(space, "records", collection, id, "move"), version, url.QueryEscape(key))
-	return Post[model.Moved](ctx, c, path, model.Move{To: to})
+	return c.move(ctx, space, collection, id, version, model.Move{To: to}, key)
 }
 
-// MoveAs is [Client.Move] with all of the request.
+// MoveAs is [Client.Move] with all of the request. Its tries have one key, since a paused node may carry one out much later.
 func (c *Client) MoveAs(ctx context.Context, space, collection, id string, version uint32, how model.Move) (model.Moved, error) {
-	path := fmt.Sprintf("%s?version=%d", spacePath(space, "records", collection, id, "move"), version)
+	return c.move(ctx, space, collection, id, version, how, rand.Text())
+}
+
+func (c *Client) move(ctx context.Context, space, collection, id string, version uint32, how model.Move, key string) (model.Moved, error) {
+	path := fmt.Sprintf("%s?version=%d&key=%s", spacePath(space, "records", collection, id, "move"), version, url.QueryEscape(key))
 	return Post[model.Moved](ctx, c, path, how)
 }
 
