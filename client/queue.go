@@ -289,7 +289,7 @@ func (c *Client) showEdits() {
 // decide gives an edit a verdict. Only a rejection can give way to another, as when a held edit is released.
 func (c *Client) decide(e *Edit, v wire.Verdict) {
 	if v.Code == lens.Forbidden && e.edit.IsStub() { // it has nothing to apply once access returns, and the server refuses only an edit that it lacks
-		v.Code, v.Reason = lens.Lost, "a restore has lost this edit, and any earlier one since the backup"
+		v.Code, v.Reason = lens.Lost, "a restore has lost it, and any before it"
 	}
 	old, wasFinal := e.verdict(), e.isFinallyRejected()
 	if e.isApplied() || e.edit.Verdict != nil && v.Code != "" && (!lens.IsHold(old.Code, old.Reason) || isAlike(old, &v) || v.Code == lens.Forgotten) {

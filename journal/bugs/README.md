@@ -2027,3 +2027,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A second copy of another record's entry wrote over the first](second-copy-of-an-entry-overwrites-the-first.md)
 - [Kotlin's and Swift's `create` leave out a null if the device has not heard of the record](typed-create-of-an-unheard-id-keeps-a-null.md)
 - [An item that a device wrote with no copy outlasted its own next write](item-of-an-edit-with-no-copy-outlasts-its-authors-next.md)
+- [A paused node brought back older rules, repeated a move and revoked a new token](a-paused-node-repeats-a-command.md)
+- [A tablet that left a space kept no stub of its last edit, or that of an earlier one](leaving-keeps-the-stub-of-the-wrong-edit.md)
+- [A restore lost the edits of a user who had changed crew, and nobody was told](restore-loses-the-edits-of-a-user-who-changed-crew.md)
+- [A second restore lost the edits of a tablet that the first had denied its part](second-restore-loses-the-edits-of-a-denied-part.md)

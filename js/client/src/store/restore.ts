@@ -5,7 +5,7 @@ import { disowned, rewind } from "./copies.js";
 import { takeHistory, type DecidedEdit } from "./history.js";
 import { ARRIVALS, BUNDLES, CATALOG, CONFLICTS, device, FORMER, QUEUE } from "./layout.js";
 import { REJECTED, SPACES, UNKNOWN_EPOCH, updateDevice } from "./layout.js";
-import type { QueuedEdit, WrittenEdit } from "./layout.js";
+import type { WrittenEdit } from "./layout.js";
 import { asWritten, isStub } from "./queue.js";
 import type { Transaction } from "./rows.js";
 import { sumPinner } from "./sums.js";
@@ -50,8 +50,6 @@ export function changeEpoch(
       tx.put<WrittenEdit>(bucket, key, disowned(edit, ended));
 }
 
-const isToApply = (edit?: QueuedEdit) => !!edit && !edit.quiet;
-
 /** The device cannot tell which edits a restore has lost, so it sends all that it has, rejected ones too. */
 function requeue(
   tx: Transaction,
@@ -62,7 +60,8 @@ function requeue(
   const decided = takeHistory(tx);
   if (adopts) decided.clear();
   for (const [key, { reapplied, ...edit }] of tx.all(REJECTED)) {
-    if (reapplied && (decided.get(key)?.applied || isToApply(tx.get(QUEUE, key)))) continue;
+    const waiting = tx.get(QUEUE, key);
+    if (reapplied && (decided.get(key)?.applied || (waiting && !waiting.quiet))) continue;
     if (reapplied) tx.put(REJECTED, key, edit); // the restore may have lost what the admin did
     if (!adopts) decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
   }

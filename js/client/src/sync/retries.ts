@@ -4,7 +4,7 @@ import { connectedSlots, kindOf, nameOfKey } from "../lens/index.js";
 import type { Slot, SlotWrite, Translator } from "../lens/index.js";
 import type { Lenses } from "../replica/lenses.js";
 import { createdBelow } from "../store/backlog.js";
-import { appliedEdits } from "../store/history.js";
+import { editsOf } from "../store/history.js";
 import { QUEUE, REJECTED, type WrittenEdit } from "../store/layout.js";
 import { isOwn, type Unshown } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
@@ -50,7 +50,7 @@ function takeAllowed(tx: Transaction, token: string, user: string, lenses: Trans
   if (allowed.length === 0) return [];
   // A rejection can be heard on a connection that has access already, so later edits may have been applied.
   const spaces = [...new Set(allowed.map(([, edit]) => edit.space))];
-  const applied = spaces.flatMap((space) => appliedEdits(tx, space));
+  const applied = spaces.flatMap((space) => editsOf(tx, space)).filter(([, edit]) => edit.applied);
   const others = [...tx.all(QUEUE), ...applied].filter(([, edit]) => isOwn(edit, user));
   const lastAdded = lastAdditions([...allowed, ...others], lenses);
   const left: { edit: WrittenEdit; shownUntil: string }[] = [];
