@@ -23,6 +23,9 @@ type Stamp struct {
 // RevertPrefix starts the name of each writer that undoes somebody's work.
 const RevertPrefix = "revert."
 
+// SourcePrefix starts the name of a PostgreSQL source's writer. Twelve random characters of base 32 follow.
+const SourcePrefix = "source-"
+
 // IsRevert reports whether the op undoes somebody's work.
 func (s *Stamp) IsRevert() bool { return strings.HasPrefix(s.Author, RevertPrefix) }
 

@@ -44,11 +44,11 @@ func (s *Server) reapply(c *call) error {
 	if err := c.decode(&in); err != nil {
 		return err
 	}
-	for {
+	for hasSubmitted := false; ; hasSubmitted = true {
 		answer, err := askSpace(s, c, reads.Reapplication, q)
 		if err != nil {
 			return err
-		} else if answer.Body.Reapplied != 0 {
+		} else if answer.Body.Reapplied != 0 && (hasSubmitted || !answer.Body.IsInDoubt) {
 			return c.reply(model.Reapplied{Position: answer.Body.Reapplied})
 		}
 		if err := s.submitAgain(c, &q, &answer, in.Restore); err != nil && !errors.Is(err, routing.ErrNotKept) {

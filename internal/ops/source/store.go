@@ -18,6 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // storeFormat is the number of the layout, and of the JSON in it.
@@ -204,7 +205,7 @@ func (db *store) load(ctx context.Context) error {
 	if err := db.conn.QueryRow(ctx, db.sql("SELECT to_regclass('@.state') IS NOT NULL")).Scan(&exists); err != nil {
 		return err
 	} else if !exists {
-		db.state, db.isNew = state{Format: storeFormat, Writer: "source-" + rand.Text()[:12]}, true
+		db.state, db.isNew = state{Format: storeFormat, Writer: lens.SourcePrefix + rand.Text()[:12]}, true
 		return nil
 	}
 	var name, data string

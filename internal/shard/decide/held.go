@@ -446,13 +446,14 @@ func (w *work) redo(bodies wire.Edits) (outcome wire.Outcome) {
 	}
 	kept := &Kept{}
 	if !w.isGuest() {
-		if kept = KeptAt(w.tx.View, redo.Position); kept == nil || kept.Reapplied != 0 || redo.Held && !kept.IsHeld() {
+		if kept = KeptAt(w.tx.View, redo.Position); kept == nil || kept.Reapplied != 0 && !kept.IsInDoubt(w.tx.Epoch()) || redo.Held && !kept.IsHeld() {
 			w.reply.Stop = NotKept
 			return outcome
 		} else if kept.Code == lens.RecordErased && redo.Decided == nil && !kept.hasValues() {
 			return wire.Outcome{Verdicts: []wire.Verdict{{Seq: e.seq, Count: 1, Code: kept.Code, Reason: kept.Reason}}}
 		}
 	}
+	e.isInDoubt = kept.Reapplied != 0
 	if w.log.begin(w.run, kept.Via); redo.Decided != nil {
 		e.verdict = *redo.Decided
 	} else if w.reply.Stop = w.decideEdit(&e); w.reply.Stop != NotStopped {

@@ -23,6 +23,7 @@ var programRows = space.NewKind('H', "programs")
 const (
 	ownerRow  = "o" // a program's name -> the subject that uses it
 	digestRow = "d" // a subject, a writer, a last number -> the digests of the edits up to that
+	auditRow  = "a" // a subject, a writer -> its audit
 	usersRow  = "u" // a device's name -> the subjects that have used it
 	timeRow   = "t" // a subject, a shared writer -> true; and with a number -> the time of that edit
 )
@@ -145,6 +146,8 @@ func (w *work) checkNumbers(rs *receipts) Stop {
 	run := w.run
 	if owner, found := w.tx.Get(programRows, ownerRow+w.request.Author); found && owner != w.request.Subject && !run.Forbidden {
 		return WriterTaken
+	} else if stop := w.checkAudit(rs); stop != NotStopped {
+		return stop
 	} else if run.Seq > rs.next {
 		return Gap
 	}
@@ -164,7 +167,9 @@ func (w *work) checkNumbers(rs *receipts) Stop {
 			break
 		}
 	}
-	if seq < end {
+	if seq < end && w.givesUpLost(rs) {
+		return Gap
+	} else if seq < end {
 		return NumberUsed
 	}
 	return NotStopped

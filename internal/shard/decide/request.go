@@ -341,6 +341,7 @@ const (
 	Alone            // the next edit of a late run must be carried by itself
 	MustMove         // the edit asks for a move of the record in [Reply.Search]: see transfer.go
 	MustAsk          // such an edit is to be held, if its token allows the move
+	MustAudit        // a restore may have lost a program's edits from other spaces: see audit.go
 )
 
 // A Reply answers a [Request].

@@ -89,6 +89,8 @@ type progress struct {
 	// foresight says how its later writes are to be resolved ahead, and batchEnd is the index of the last edit of its last batch.
 	foresight foresight
 	batchEnd  int
+	// audit is zero unless the run is a program's, some of whose edits a restore may have lost.
+	audit audit
 	// isShared says that the times of its edits are to be kept: see shared_writers.go.
 	isShared bool
 }
@@ -256,6 +258,7 @@ func (w *work) passed(seq uint64) uint64 {
 // endRun logs the edits of the run that have been decided, and keeps their receipts.
 func (w *work) endRun() wire.Outcome {
 	run, rs := w.run, &w.receipts
+	w.noteResent(rs)
 	reserved := w.toReserve(rs, w.decided)
 	if w.flush(); (len(w.fresh) > 0 || reserved != 0) && !w.isGuest() {
 		began := rs.next

@@ -178,7 +178,7 @@ func (w *work) isCoveredBy(visit *Visit) bool {
 func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 	v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq)
 	if w.run.Redo != nil { // its ops count once by their keys, unless it was kept as text and has none
-		if found && v.Seq == e.seq && v.Code == "" && len(w.run.Drafts) > 0 {
+		if found && v.Seq == e.seq && v.Code == "" && (len(w.run.Drafts) > 0 || e.isInDoubt) {
 			e.verdict, e.isRepeat = v.Verdict, true
 		}
 	} else if found && v.Space == w.run.Space && v.Via != w.run.Space {

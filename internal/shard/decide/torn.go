@@ -56,17 +56,17 @@ func (w *work) targets(e *edit) (all []Target) {
 }
 
 // mayBeTorn returns the edit's targets, with their homes, if it has several and may have been applied in an earlier epoch, or under
-// another number: a held edit can be released while its retry is on the way.
+// another number: a held edit can be released while its retry is on the way. It returns even a single target of a kept edit that is in doubt.
 func (w *work) mayBeTorn(e *edit) []Target {
 	mayBeHad := func(op lens.Op) bool {
 		return op.Again != nil || len(w.tx.Epochs()) > 1 && op.Seen.Cursor.Epoch != w.tx.Epoch()
 	}
 	wasRejected := func(op lens.Op) bool { return op.Again != nil && op.Again.Rejected != "" }
-	if !slices.ContainsFunc(w.edit.Ops, mayBeHad) || slices.ContainsFunc(w.edit.Ops, wasRejected) {
+	if !e.isInDoubt && !slices.ContainsFunc(w.edit.Ops, mayBeHad) || slices.ContainsFunc(w.edit.Ops, wasRejected) {
 		return nil
 	}
 	all := w.targets(e)
-	if !slices.ContainsFunc(all, func(t Target) bool { return t.Address != all[0].Address }) {
+	if !e.isInDoubt && !slices.ContainsFunc(all, func(t Target) bool { return t.Address != all[0].Address }) {
 		return nil
 	}
 	for i := range all {

@@ -86,6 +86,16 @@ func Expect(tx *lead.Tx, from, mover string, mentions Mentions) {
 	}
 }
 
+// AddLent adds the hashes of the files that a space has lent.
+func (m Mentions) AddLent(v *space.View) Mentions {
+	for f := range After(v, "") {
+		if f.IsLent {
+			m[strings.Clone(f.Hash)] = true
+		}
+	}
+	return m
+}
+
 // HasRoom reports whether a space could expect some files and stay within a quota. Their sizes are not known yet, so each counts as the least.
 func HasRoom(v *space.View, mentions Mentions, quota uint64) bool {
 	var more uint64

@@ -1,6 +1,11 @@
 package move
 
 import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -16,6 +21,7 @@ import (
 //
 //  1. If the space where a seat last went has lost it, the space that sent it there sends its copy again: [Copies] and [Revive].
 //  2. Every other space that knows of the seat is made to point there, and drops any record that it has: [Yield].
+//     It becomes a source of the files that it had sent along: [ExpectFiles].
 //  3. Each unfinished move is thawed. Reads wait until then, so none shows a record that was about to yield.
 //  4. The two ends of each route are made to agree: [Settle].
 //
@@ -93,6 +99,41 @@ func Yield(tx *lead.Tx, addresses []lens.Address, claim Claim) {
 	if len(here) > 0 {
 		depart(tx, Move{To: claim.In, Follows: claim.Follows}, here, claim.Arrived-1) // its copy is older than any that was sent there
 	}
+}
+
+// FilesGiven returns the hashes of the files that may have followed some seats out of a space. Their addresses name their homes.
+func FilesGiven(v *space.View, addresses []lens.Address) []string {
+	mentions := files.Mentions{}
+	for _, a := range addresses {
+		stored, _ := v.Get(departedRows, copyRow+rowOf(seat.Rebase(a, "", v.Name())))
+		mentions.Add(stored)
+	}
+	return slices.Collect(maps.Keys(mentions.AddLent(v)))
+}
+
+// ExpectFiles takes the [FilesGiven] of a space that some seats have left. It makes that a source of those which the seats' records name, and
+// which this space has yet to copy. The spaces on the way may have lost their rows, which were the only link.
+func ExpectFiles(tx *lead.Tx, addresses []lens.Address, from string, hashes []string) {
+	wanted := files.Mentions{}
+	for _, hash := range hashes {
+		if f := files.Read(tx.View, hash); f.IsWanted() {
+			wanted[hash] = false
+		}
+	}
+	if len(wanted) == 0 {
+		return
+	}
+	for i, a := range addresses {
+		addresses[i] = seat.Rebase(a, "", tx.Name())
+	}
+	parcel := newParcel(tx.View, Move{})
+	parcel.fill(tx.View, addresses, math.MaxInt)
+	named := parcel.Files()
+	maps.DeleteFunc(named, func(hash string, _ bool) bool {
+		_, isWanted := wanted[hash]
+		return !isWanted
+	})
+	files.Expect(tx, from, "", named)
 }
 
 // Settle makes a space's end of a route say that every move on it up to a number is over.

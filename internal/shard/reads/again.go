@@ -14,6 +14,8 @@ import (
 type Again struct {
 	Reason    string
 	Reapplied uint64
+	// IsInDoubt says that a restore may have lost the edit since, from another space.
+	IsInDoubt bool `json:",omitempty"`
 	// IsPossible is false if the edit is wrong in itself, or is not kept whole.
 	IsPossible bool
 	// Restores are the deleted records that the edit writes to, and those whose deletes hide them, parents first.
@@ -28,6 +30,7 @@ var Reapplication = define("reapplication", func(s *scene) (Again, *model.Proble
 	}
 	again := Again{Reason: kept.Reason, Reapplied: kept.Reapplied}
 	again.IsPossible = kept.Body+kept.Text != "" && kept.Code != lens.Invalid && kept.Code != lens.TooLarge
+	again.IsInDoubt = again.IsPossible && kept.IsInDoubt(s.Epoch)
 	if ops, ok := opsOf(kept); ok && s.t.Validate(kept.Version, ops) == nil {
 		again.Restores = s.restoresFor(kept.Version, ops)
 	}

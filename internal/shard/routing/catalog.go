@@ -95,7 +95,7 @@ func (c *Catalog) extend(entries []schema.Entry) (err error) {
 }
 
 // Reads are the reads that a Client needs every store to have.
-var Reads = []query.Runner{readRepeats, readSpaceRepeats, readIsSlow, readSeats, readFollowed, readRenumbering, readTraces, readDue, readUnordered, readKept, readLeaving, readOutgoing, readRepaired, readHasSpaces, readLinks, readClaims}
+var Reads = []query.Runner{readRepeats, readSpaceRepeats, readIsSlow, readSeats, readFollowed, readRenumbering, readTraces, readUnaudited, readReaches, readDue, readUnordered, readKept, readLeaving, readOutgoing, readRepaired, readHasSpaces, readLinks, readClaims}
 
 // Learn brings the node's catalog up to a shard's. It does not need the directory.
 func (c *Client) Learn(ctx context.Context, shard uint32) error {

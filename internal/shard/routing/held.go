@@ -91,7 +91,7 @@ func (c *Client) Reapply(ctx context.Context, name string, position uint64, clai
 	}
 	kept, t := found[0], c.Translator()
 	run := kept.Again(name, t, false, first...)
-	if kept.IsHeld() {
+	if lens.IsHold(kept.Code, kept.Reason) {
 		if err := c.skipApplied(ctx, &run); err != nil {
 			return wire.Verdict{}, err
 		}

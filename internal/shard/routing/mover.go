@@ -99,6 +99,7 @@ func NewMover(c *Client, decider *decide.Decider, fileQuota uint64) *Mover {
 	acceptMethod.Handle(c.leader, m.accept)
 	noticesMethod.Handle(c.leader, m.receiveNotices)
 	mendMethod.Handle(c.leader, m.mend)
+	auditMethod.Handle(c.leader, c.endAudit)
 	holdMethod.Handle(c.leader, func(_ context.Context, shard uint32, hold bool) (none struct{}, _ error) {
 		if m.held.Delete(shard); hold {
 			m.held.Store(shard, time.Now().Add(HoldTime))
