@@ -150,3 +150,35 @@ func TestAPhotoFollowsItsJobThroughASpaceThatHasLostTheMoves(t *testing.T) {
 		})
 	}
 }
+
+// The program's own space has lost numbers whose receipts are on the jobs' seats.
+func TestANewEditIsAppliedUnderANumberThatAnotherSpaceRemembers(t *testing.T) {
+	t.Parallel()
+	spaces := oneOnEachShard(2, "crew")
+	old, first := start(t, local.Config{Shards: 2, Migrations: migrations}), erp{space: spaces[0]}
+	both := func(seq int, set fields) model.Edit {
+		return model.Edit{Seq: uint64(seq), Ops: append(edit(seq, "update", "x", set).Ops, edit(seq, "update", "y", set).Ops...)}
+	}
+	for i, id := range []string{"x", "y"} {
+		first.send(old, edit(i+1, "create", id, fields{"title": "new"}))
+		must.Get(old.Move(old.ctx, spaces[0], "inspections", id, 1, spaces[1]))
+	}
+	before := old.backUpTo()
+	sent := []model.Edit{edit(3, "update", "x", fields{"title": "planned"}), both(4, fields{"notes": "planned"})}
+	first.send(old, sent...)
+	old.write(spaces[1], "bo", edit(1, "update", "x", fields{"title": "Bo's", "notes": "Bo's"}))
+	after := old.backUpTo()
+
+	for want, edits := range map[string][]model.Edit{
+		"paid paid": {edit(3, "update", "x", fields{"title": "paid"}), both(4, fields{"notes": "paid"})},
+		"Bo's Bo's": sent,
+	} {
+		s, p := start(t, local.Config{Shards: 1}), erp{space: spaces[0]}
+		s.restoreTorn(before, after)
+		if gap := p.send(s, edits...); gap != 0 {
+			t.Fatalf("there is a gap at %d", gap)
+		} else if job := must.Get(s.AllRecords(s.ctx, spaces[1], "inspections", 1))[0]; fmt.Sprint(job["title"], " ", job["notes"]) != want {
+			t.Errorf("the job should have %s, and is %v", want, job)
+		}
+	}
+}

@@ -496,7 +496,7 @@ func (w *work) updateKept(kept *Kept, e *edit) {
 		rs.save(w.tx, w.now)
 	} else if v.Space == "" { // or else the space that decided it has the seat, and has done this
 		v.Space = w.tx.Name()
-		w.putOnSeats(e, w.edit.Ops[0].Address, &seat.Receipt{Subject: kept.Subject, Writer: kept.Writer, Verdict: v, Via: kept.Via, Made: w.timeForSeat()})
+		w.putOnSeats(e, w.edit.Ops[0].Address, &seat.Receipt{Subject: kept.Subject, Writer: kept.Writer, Verdict: v, Via: kept.Via, Made: w.timeForSeat(e)})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lower"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -173,6 +174,14 @@ func (w *work) checkNumbers(rs *receipts) Stop {
 		return NumberUsed
 	}
 	return NotStopped
+}
+
+// Mark returns what tells a program's edit at an index from others with its number, in a receipt on a seat. It is 0 for any other edit.
+func (run *Run) Mark(index int) uint64 {
+	if len(run.Drafts) == 0 || run.Redo != nil {
+		return 0
+	}
+	return 1 + run.Drafts[index].Digest%(value.MaxSafeInt-1)
 }
 
 // IsOvertaken reports whether a writer has gone on past an edit that has no verdict, given its next number.

@@ -183,6 +183,8 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 		}
 	} else if found && v.Space == w.run.Space && v.Via != w.run.Space {
 		return // it was sent to another space, by a launch of release 0.1, which had one writer for all
+	} else if found && v.Seq == e.seq && v.IsOfOther(w.run.Mark(e.index)) && !w.hasReturned() {
+		return
 	} else if found && v.Seq == e.seq {
 		e.verdict, e.isRepeat = v.Verdict, true
 	} else if theirs, ok := w.inheritedOnSeat(anchor, e.seq); ok {
@@ -195,7 +197,7 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 // keepGuestReceipt puts the verdict on a guest on its seats.
 func (w *work) keepGuestReceipt(e *edit) {
 	if anchor, ok := w.anchor(); ok && w.isGuest() {
-		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict, Via: w.run.Space, Made: w.timeForSeat()}
+		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict, Via: w.run.Space, Made: w.timeForSeat(e)}
 		if w.run.Redo != nil {
 			receipt.Via = cmp.Or(w.run.Redo.Via, w.run.Space)
 		}

@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"cmp"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -52,9 +54,9 @@ func (w *work) keptTime(rs *receipts, seq uint64) (kept seat.EditTime) {
 }
 
 // timeForSeat returns that of the work's edit, once every node can read a receipt that has one.
-func (w *work) timeForSeat() seat.EditTime {
+func (w *work) timeForSeat(e *edit) seat.EditTime {
 	if !w.config.Leader.MayBatch() {
 		return seat.EditTime{}
 	}
-	return seat.EditTime{Time: w.edit.Time, IsKnown: true}
+	return seat.EditTime{Time: cmp.Or(w.run.Mark(e.index), w.edit.Time), IsKnown: true}
 }

@@ -20,6 +20,8 @@ type traceQuestion struct {
 	Space, Subject string
 	Writer, Seq    uint64
 	IsProgram      bool `json:",omitempty"`
+	// Mark is [decide.Run.Mark].
+	Mark uint64 `json:",omitempty"`
 	// Addresses are as in a seatQuestion. Each has the key of the op that writes it.
 	Addresses []byte
 	Keys      []lens.OpKey
@@ -44,7 +46,7 @@ var readTraces = query.Read[traceQuestion, []trace]{
 		for i, key := range q.Keys {
 			a := seat.Rebase(wire.ReadAddress(&in), "", q.Space)
 			traces[i].HasLeft = seat.Read(v, a.Key).Of(a.Home).Pointer != ""
-			if receipt, found := seat.Next(v, a, q.Subject, q.Writer, q.Seq); found && receipt.Seq == q.Seq && receipt.Code == "" {
+			if receipt, found := seat.Next(v, a, q.Subject, q.Writer, q.Seq); found && receipt.Seq == q.Seq && receipt.Code == "" && !receipt.IsOfOther(q.Mark) {
 				traces[i].Applied = &receipt.Verdict
 			} else if at := v.Whole(a.Key).Applied(q.Subject, key, q.IsProgram); at.Position != 0 && at.Epoch != r.Epoch() {
 				traces[i].Applied = &wire.Verdict{Seq: q.Seq, Count: 1, At: at, Space: q.Space}
@@ -63,7 +65,7 @@ func (k *carrier) trace(ctx context.Context, run *Run, found *finding, targets [
 		bySpace[found.places[t.Address].Space] = append(bySpace[found.places[t.Address].Space], i)
 	}
 	for name, asked := range bySpace {
-		q := traceQuestion{Space: name, Subject: k.Subject, Writer: run.Writer, Seq: run.Seq, IsProgram: len(run.Drafts) > 0}
+		q := traceQuestion{Space: name, Subject: k.Subject, Writer: run.Writer, Seq: run.Seq, IsProgram: len(run.Drafts) > 0, Mark: run.Mark(0)}
 		for _, i := range asked {
 			q.Addresses, q.Keys = wire.AppendAddress(&targets[i].Address, q.Addresses), append(q.Keys, targets[i].Key)
 		}

@@ -25,7 +25,7 @@ type Receipt struct {
 	Made EditTime
 }
 
-// An EditTime is the time that an edit gives for itself, which is 0 if it gives none.
+// An EditTime is the time that an edit gives for itself, which is 0 if it gives none. A program's edit has none, so a digest of it stands in.
 type EditTime struct {
 	Time    uint64
 	IsKnown bool
@@ -38,6 +38,12 @@ func (t *EditTime) Append(b []byte) []byte {
 
 // Read undoes Append.
 func (t *EditTime) Read(r *wire.Reader) { t.IsKnown, t.Time = r.Bool(), r.Uint() }
+
+// IsOfOther reports whether the receipt is known to be about another edit than a program's that has a mark, which may be 0 for any.
+// A program gives a number to a second edit if its own space has lost the first.
+func (receipt *Receipt) IsOfOther(mark uint64) bool {
+	return mark != 0 && receipt.Made.Time != 0 && receipt.Made.Time != mark
+}
 
 // Append appends all but the subject, the writer and the time.
 func (receipt *Receipt) Append(b []byte) []byte {
