@@ -11,4 +11,4 @@ The verdict was `applied`, and the job was unchanged.
 
 **The test** is `TestANewEditIsAppliedUnderANumberThatAnotherSpaceRemembers`, in `internal/ops/backup`. It has edits to one record and to two, and checks that the same edits still count once.
 
-**What it costs.** Seven more bytes in each such receipt. One that 0.4 wrote, or that the release of a held edit wrote, has no digest, and still answers any edit with its number.
+**What it costs.** Seven more bytes in each such receipt. One that 0.4 wrote, or that the release of a held edit wrote, has no digest, and [still answers any edit with its number](receipt-of-04-answers-a-new-edit.md).
