@@ -2031,3 +2031,9 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A tablet that left a space kept no stub of its last edit, or that of an earlier one](leaving-keeps-the-stub-of-the-wrong-edit.md)
 - [A restore lost the edits of a user who had changed crew, and nobody was told](restore-loses-the-edits-of-a-user-who-changed-crew.md)
 - [A second restore lost the edits of a tablet that the first had denied its part](second-restore-loses-the-edits-of-a-denied-part.md)
+- [`cluster abandon` loses the photo of a job that had just moved twice](abandon-loses-the-photo-of-a-job-that-moved-twice.md)
+- [After a restore, an edit is listed as `reapplied` although its job lacks it](list-shows-a-mark-that-a-restore-has-outdated.md)
+- [After a restore, a program's new edit to a moved job is "applied" and has no effect](new-edit-under-a-lost-number-counts-as-a-repeat.md)
+- [A restore loses a program's edit to a moved job, and the program gets no gap](program-gets-no-gap-for-a-lost-late-edit.md)
+- [After a restore, `space reapply` says "applied" and applies nothing](reapply-trusts-a-mark-that-a-restore-has-outdated.md)
+- [A receipt of 0.4 on a moved job answers a program's new edit](receipt-of-04-answers-a-new-edit.md)

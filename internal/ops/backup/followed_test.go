@@ -50,7 +50,9 @@ func TestAProgramGetsAGapAtAnEditThatAnotherSpaceHasLost(t *testing.T) {
 	first.send(old, edit(6, "update", "moved", fields{"notes": "sent"}))
 	after := old.backUpTo()
 
-	paid := func(seq int) []model.Edit { return []model.Edit{edit(seq, "update", "stayed", fields{"title": "paid"})} }
+	paid := func(seq int) []model.Edit {
+		return []model.Edit{edit(seq, "update", "stayed", fields{"title": "paid"})}
+	}
 	type request struct {
 		edits []model.Edit
 		gap   uint64
