@@ -1,6 +1,6 @@
 // Version 2 is the cookbook's "A field becomes child rows". A user's facility is Leeds. After the backup Bo, on version 2, adds a former posting,
 // and Ana, on version 1, then enters "York". That leaves three postings. The cluster is restored, and Ana reconnects first. The posting in
-// Leeds is then gone, and nobody is told. docs/backups.md: devices "may reconnect in either order".
+// Leeds is then gone, with a conflict. docs/backups.md: devices "may reconnect in either order".
 // With CONTROL=1 Bo reconnects first. Written by a model.
 import { restorable } from "./lib/restores.mjs";
 import { CONTROL, finish } from "./lib/world.mjs";
@@ -34,7 +34,4 @@ await w.restore();
 await w.sync(...(CONTROL ? [bo, ana] : [ana, bo]));
 await w.settle();
 const got = JSON.stringify(postings.list());
-finish(
-  got === expected || w.told().length > 0,
-  `expected the postings ${expected}; they are ${got}`,
-);
+finish(got === expected, `expected the postings ${expected}; they are ${got}`);
