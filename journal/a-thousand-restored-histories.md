@@ -15,3 +15,9 @@ Three runs were our own mistakes. One gave a single process all 1,000 histories,
 
 The first law has queued moves and handovers under a rule with former holders, on one job, with seven steps. It has no scoped users, keeps, photos, HTTP edits, PostgreSQL source or revert. Those have directed tests and checks of their own, and no one law has them all.
 The resolver's law has keeps, but no formula and no array of objects. On the same day an independent test found five bugs there by directed stories, which neither law could have found.
+
+## A thousand more
+
+After the fixes we played the law of a record's life on seeds 9810000 to 9810999. Five have a needless conflict. In 9810179, 9810701 and 9810876 the notes end with other words than the judge expects, and in 9810516 a repair of a part gives another history. Those four fail in the same way before the fixes, as does any schema 9800247, and there was no time to trace them. So the law does not hold on new seeds yet.
+
+Only 9810346 was new, and the judge's new rule was at fault: a keep for which another conflict stands in still ranks as its own conflict did, and so gives way to a later delete.

@@ -168,7 +168,7 @@ func (c *court) hear(step *lens.Step) {
 				d.first = max(d.first, conflicts[i].Lost.Position)
 			}
 		} else if c.isKeptThroughLaterWork(d, conflicts) {
-			changes = []fieldChange{{name: "deleted"}}
+			changes, d.first = []fieldChange{{name: "deleted"}}, max(c.deeds[d.settle.Conflict.Lost].made, c.deeds[d.settle.Conflict.Won].made)
 		}
 	}
 	c.judges[d.id].apply(d, changes, &c.verdictBook)

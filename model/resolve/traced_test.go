@@ -23,7 +23,7 @@ func TestAFineValueThatLosesInItsTurnIsHeldByAConflict(t *testing.T) {
 
 // journal/tracing-five-seeds.md has their stories.
 func TestTracedHistoriesHoldToTheLaws(t *testing.T) {
-	for _, seed := range []int{9700417, 9700479, 9700802, 9701034, 9701809, 9702185, 9702425, 9702502, 9702859, 9702899, 9702982} {
+	for _, seed := range []int{9700417, 9700479, 9700802, 9701034, 9701809, 9702185, 9702425, 9702502, 9702859, 9702899, 9702982, 9810346} {
 		if broken := try(&trial{seed: seed}, playLifecycle); broken != nil {
 			t.Errorf("seed %d breaks the law that %s: %s", seed, broken.law, broken.detail)
 		}
