@@ -408,3 +408,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Tracing five seeds of the law of a record's life](tracing-five-seeds.md)
 - [A thousand restored histories](a-thousand-restored-histories.md)
 - [Edits that another space has lost](edits-that-another-space-has-lost.md)
+- [The source's law, with real kills](the-sources-law-with-kills.md)

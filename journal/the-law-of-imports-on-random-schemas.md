@@ -16,3 +16,5 @@ So the two laws divide the work: the old one has items that come, go and move, a
 - It demanded that a deleted record's row be good if an emptied cell's field had its formula's value. That value may also have been written, which a record does not show, so either is allowed there.
 
 **What it leaves out.** An array's item has no default there, because of [an open bug](bugs/upsert-drops-a-cell-that-equals-its-default.md). Formulas read only their own record, and migrations only add and rename fields. The law of recipes has the other steps.
+
+**Runs.** After the last fix it held on 3,000 new stories, seeds 60000 to 62999. The three older laws held on seeds 70000 to 70099.

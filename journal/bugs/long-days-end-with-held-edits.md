@@ -12,3 +12,5 @@
 
 **Why the first two are open.** Both are among [the edits that stay held](../../docs/reference/backups.md#edits-that-stay-held). Only the device's word says that the edit had once passed, and to take that would let a changed app write to any job after a restore.
 A cure needs a verdict that the cluster signs and the device keeps, which is a change to the protocol and to every client. It was not tried. The script of the first is `lab/open/user/work-stays-held-if-a-reassignment-returns-before-a-handover.mjs`.
+
+**How often.** Before that mend, 2 of 12 new days failed. After it, seeds 7101 to 7130 all passed, although eight ended with a held edit that the judge does not count as work, such as a handover. The order of return depends on timing, so those passes do not show that the first two cases are gone.
