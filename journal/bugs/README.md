@@ -2037,3 +2037,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A restore loses a program's edit to a moved job, and the program gets no gap](program-gets-no-gap-for-a-lost-late-edit.md)
 - [After a restore, `space reapply` says "applied" and applies nothing](reapply-trusts-a-mark-that-a-restore-has-outdated.md)
 - [A receipt of 0.4 on a moved job answers a program's new edit](receipt-of-04-answers-a-new-edit.md)
+- [An erased job's values came back if only a former space had kept its erasure](erased-job-comes-back-if-only-a-former-space-keeps-its-erasure.md)

@@ -9,3 +9,5 @@
 **Fix.** It remembers the key together with what was asked. A second quarantine with an earlier one's key still changes nothing, since it cannot be told from a late try.
 
 **Test.** `TestAReleaseIsNotTakenForAQuarantineWithItsKey`.
+
+**Review.** A second model gave 360 random quarantines and releases, with repeated keys, to three real nodes that it killed in turn. Half of the spaces began empty. Each new command was obeyed, and no repeat changed anything.

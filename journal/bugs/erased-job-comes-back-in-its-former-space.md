@@ -16,3 +16,6 @@ Our first version told every holder of every erased seat again. We gave that up 
 **What it costs.** Every shard's seats are read once for each 4,096 erased records, at the end of a restore or a recovery. We have not timed that on a large cluster.
 
 **What is left.** Records that release 0.1 had moved have another address in each space, and are passed over.
+
+**Review.** A second model tore real backups with an erasure in several ways: with children, with 12,000 of them, after two moves, with the moves torn too, from release 0.4, with no `--since`, with a node down, and with spaces in quarantine. No value stayed, except in a quarantined space until its release, and no other job was touched.
+With two moves and `cluster abandon` it found [a case that was left](erased-job-comes-back-if-only-a-former-space-keeps-its-erasure.md), and mended it.

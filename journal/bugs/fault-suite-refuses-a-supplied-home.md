@@ -11,3 +11,5 @@
 **Test.** `TestOnlyADeviceWithNoCopyMayLeaveAHomeUnsaid` in `lab/history`. The seed that had failed passes, and so do the next two. Two of the three longer runs pass, and the third has [another failure](item-of-an-edit-with-no-copy-outlasts-its-authors-next.md).
 
 **Cost.** None. The product has not changed.
+
+**Review.** A second model read both changes, and ran no faults. The judge no longer asks whether the device meant a record of its own whose create was rejected as `id_taken`, so it would pass such an op on the namesake. It also passes a needless `parted` for an edit of several families that followed a record by its id alone. Both need a device with no copy, and the second has no test.

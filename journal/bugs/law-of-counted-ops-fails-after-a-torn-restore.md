@@ -33,3 +33,5 @@ A sixteenth game, of seed 1 on a crowded machine, ran out of time in its last sy
 The judge now finds the survivors from each record's total, as the one subset of its random amounts that gives it. Histories could never have done that, since the space that had an op's history may be the one that was put back. It excuses an op only if its sibling did not survive, which is stricter than before: 0 to 7 ops in a game, where it had marked about 60.
 It also no longer waits for releases. It reads the server, syncs and reads the devices, and reads the server again, until the two readings agree, and judges that moment once.
 The game then passed 80 times in a row, four at a time on eight shared cores at load averages near 100. Just before, five games had run out of their two minutes while nine builds began on those cores.
+
+**Review of the new judge.** A second model found it stricter than the old one. It still lets a surviving half whose edit is rejected count or not, so it would miss the loss of such a half. Two subsets of amounts can have the same total, and both are then taken for survivors. In 9 more games, which passed, a record had up to 23 ops, and each total had exactly one subset.

@@ -14,3 +14,5 @@ The answer was lost. When the device sent both again, it heard that both were ap
 **The test.** `TestARejectionAfterATornRestoreIsRepeatedIfItsAnswerIsLost`, which failed before the fix.
 
 **What it costs.** One more read of a writer's rows, for a verdict that comes out of turn. A receipt that release 0.4 has already replaced cannot be brought back.
+
+**Review.** A second model tore a real backup with the backlogs of 16 devices, had a rule refuse or hold some returning edits, and lost each answer twice. All 144 tries heard the right verdicts, also for edits of two records. With release 0.4, 10 of 48 did not.

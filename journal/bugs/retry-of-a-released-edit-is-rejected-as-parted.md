@@ -14,3 +14,5 @@ A node of 0.4 leaves that part of its answer out, and the edit is then rejected 
 **The test.** `TestTheRetryOfAHeldEditThatHasBeenReleasedIsAppliedWhereverItsRecordsAre`, which failed before the fix. Its other half has a first copy that was refused, whose retry must still be rejected.
 
 **What it costs.** A retry that writes several records, of which one has moved, takes one more read in each of their spaces, and travels by itself.
+
+**Review.** A second model played 40 stories with the TypeScript SDK, on one real node and on three: two sums, a child, a delete or an equal value, with either record moved or both, and with lost answers. Each edit counted once, and none was listed. Release 0.4 listed 24 as `parted`, and a cluster with one node of 0.4 listed 5, with the right totals.

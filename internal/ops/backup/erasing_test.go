@@ -166,3 +166,32 @@ func TestARestoreErasesAMovedJobInASpaceThatHasLostItsErasure(t *testing.T) {
 		t.Errorf("the log is\n%s", log)
 	}
 }
+
+// Only the space in the middle has the second move and the erasure. The mending of that move gives the last space an erased seat.
+func TestARestoreErasesAJobOfWhichOnlyAFormerSpaceHasKeptTheErasure(t *testing.T) {
+	t.Parallel()
+	for _, last := range []int{0, 2} {
+		spaces := oneOnEachShard(3, "crew")
+		old := start(t, local.Config{Shards: 3, Migrations: migrations})
+		old.write(spaces[0], "ana", edit(1, "create", "x", fields{"title": "Secret"}), edit(2, "create", "y", fields{"title": "Pump"}))
+		must.Get(old.Move(old.ctx, spaces[0], "inspections", "x", 1, spaces[1]))
+		moved := old.backUpTo()
+		must.Get(old.Move(old.ctx, spaces[1], "inspections", "x", 1, spaces[last]))
+		must.Get(old.EraseRecord(old.ctx, spaces[last], "inspections", "x", 1, model.Erase{}))
+		erased := old.backUpTo()
+
+		s := start(t, local.Config{Shards: 3})
+		end := s.importTorn(moved, erased, moved)
+		end.Erasing = true
+		must.Do(t, s.FinishRestore(s.ctx, end))
+		must.Get(s.EraseRecord(s.ctx, spaces[last], "inspections", "x", 1, model.Erase{Reserve: true, Home: spaces[0]})) // as the command repeats it
+		end.Erasing = false
+		must.Do(t, s.FinishRestore(s.ctx, end))
+		if log := string(s.output("log")); strings.Contains(log, "Secret") || !strings.Contains(log, "Pump") {
+			t.Errorf("with space %d last, the log is\n%s", last, log)
+		}
+		if list := string(s.output("erase", "list")); strings.Count(list, `"id":"x"`) != 1 {
+			t.Errorf("with space %d last, the list of erasures is\n%s", last, list)
+		}
+	}
+}

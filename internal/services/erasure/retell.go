@@ -15,7 +15,8 @@ import (
 )
 
 // A restore or an unsafe recovery can put each shard back to a moment of its own. A seat may then be erased, and say that it has told the
-// other spaces, while one of those has the values again. Such a seat must tell them once more.
+// other spaces, while one of those has the values again. Such a seat must tell them once more. And the mending of a move can bring a space a
+// seat that is erased already. That is unlisted: its space has neither announced the erasure, nor searched for the values.
 
 var (
 	retellGate   = cluster.Gate{Name: "telling of erased seats again", Protocol: 22}
@@ -24,7 +25,8 @@ var (
 
 // erasedSeats is a page of a shard's erased seats.
 type erasedSeats struct {
-	Notices []notice
+	// Unlisted has some of the addresses in Notices.
+	Notices, Unlisted []notice
 	// Last is the last of their spaces, unless the shard has no more.
 	Last string
 }
@@ -33,18 +35,28 @@ type erasedSeats struct {
 // address in each space.
 var readErasedSeats = query.Read[string, erasedSeats]{Name: "erased seats", Run: func(r *space.Reader, after string) (page erasedSeats, _ error) {
 	count := 0
-	for _, name := range slices.Sorted(r.SpacesWith(erase.StateRows)) {
+	for _, name := range slices.Sorted(seat.Spaces(r)) {
 		if name <= after {
 			continue
 		}
-		var addresses []lens.Address
+		var addresses, unlisted []lens.Address
 		v := r.Space(name)
-		for e := range erase.After(v, 0) {
-			if own := seatOf(v, e.Address); e.IsRecord() && own.Erased && own.IsHere() && !seat.IsConverted(e.Home) {
-				addresses = append(addresses, seat.Rebase(e.Address, name, ""))
+		isUnlisted := unlistedIn(v)
+		for key, seats := range seat.All(v) {
+			for _, own := range seats {
+				if a := (lens.Address{Key: key, Home: own.Home}); own.Erased && own.IsHere() && !seat.IsConverted(own.Home) {
+					if addresses = append(addresses, seat.Rebase(a, name, "")); isUnlisted(a, own) {
+						unlisted = append(unlisted, seat.Rebase(a, name, ""))
+					}
+				}
 			}
 		}
-		page.Notices = append(page.Notices, notice{Space: name, Addresses: encodeAddresses(addresses)})
+		if len(addresses) > 0 {
+			page.Notices = append(page.Notices, notice{Space: name, Addresses: encodeAddresses(addresses)})
+		}
+		if len(unlisted) > 0 {
+			page.Unlisted = append(page.Unlisted, notice{Space: name, Addresses: encodeAddresses(unlisted)})
+		}
 		if count += len(addresses); count >= listedAtOnce {
 			page.Last = name
 			break
@@ -52,6 +64,18 @@ var readErasedSeats = query.Read[string, erasedSeats]{Name: "erased seats", Run:
 	}
 	return page, nil
 }}
+
+// unlistedIn returns a function that reports whether an erased seat has arrived in a space, which has never announced its erasure.
+// It passes over those that the upgrade from release 0.1 has made.
+func unlistedIn(v *space.View) func(lens.Address, seat.Seat) bool {
+	isListed := map[lens.Address]bool{}
+	for e := range erase.After(v, 0) {
+		isListed[e.Address] = true
+	}
+	return func(a lens.Address, own seat.Seat) bool {
+		return own.Erased && own.IsHere() && own.Stay > v.Layout().Converted && !isListed[a]
+	}
+}
 
 // readUnmarked is [readHolders] for the spaces that have not marked those addresses as erased.
 var readUnmarked = query.Read[[]byte, []notice]{Name: "unmarked holders", Run: func(r *space.Reader, encoded []byte) ([]notice, error) {
@@ -72,7 +96,7 @@ func (e *Eraser) retell(ctx context.Context) error {
 	return err
 }
 
-// findUntold returns, by the space of their seats, the erased addresses that another space has not marked.
+// findUntold returns, by the space of their seats, the erased addresses that are unlisted, or that another space has not marked.
 func (e *Eraser) findUntold(ctx context.Context) (map[string][]lens.Address, error) {
 	var all []lens.Address
 	seats, untold := map[lens.Address]string{}, map[string][]lens.Address{}
@@ -85,6 +109,9 @@ func (e *Eraser) findUntold(ctx context.Context) (map[string][]lens.Address, err
 			for _, a := range decodeAddresses(n.Addresses) {
 				all, seats[a] = append(all, a), n.Space
 			}
+		}
+		for _, n := range page.Unlisted {
+			untold[n.Space] = decodeAddresses(n.Addresses)
 		}
 		if after = page.Last; after == "" {
 			shard++
@@ -108,9 +135,18 @@ func (e *Eraser) findUntold(ctx context.Context) (map[string][]lens.Address, err
 
 func (e *Eraser) tellAgain(ctx context.Context, shard uint32, n notice) (none struct{}, _ error) {
 	err := e.Leader.DoRegardless(ctx, shard, n.Space, func(tx *lead.Tx) error {
+		var unlisted []lens.Address
+		isUnlisted := unlistedIn(tx.View)
 		for _, a := range decodeAddresses(n.Addresses) {
-			erase.Tell(tx, seat.Rebase(a, "", n.Space))
+			a = seat.Rebase(a, "", n.Space)
+			erase.Tell(tx, a)
+			if own := seatOf(tx.View, a); isUnlisted(a, own) && own.Frozen == 0 {
+				own.Erased = false // so that mark, which passes over what is erased, takes all of its steps
+				seat.Put(tx, a.Key, own)
+				unlisted = append(unlisted, a)
+			}
 		}
+		mark(tx, cause{}, unlisted, nil)
 		return nil
 	})
 	if err == nil {
