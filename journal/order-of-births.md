@@ -72,7 +72,7 @@ These are reasoned, and were not measured or seen.
 - The SDK of 0.3 may report a needless conflict for an undated copy of a lowered record, since it counts the create's own hidden values as unseen.
 - Births cannot fall below 1. If a record was created at position *p*, and over 4,096 × *p* others must pass it, it is raised after all, by a position for each further 4,096. The two stories above can then
   happen to edits within those positions. [A test](../internal/shard/births/births_test.go) has the case. To leave the order wrong instead would be worse, so [every restored log now skips far ahead](known-bugs/server.md#room-for-births).
-- A record whose history no longer has its create is never passed, so a child that returns after the retention comes after it.
+- A record whose history lacks its create is never passed. We took that to follow from the retention, but [it does not](bugs/first-child-after-the-retention.md).
 
 ## The format of backups
 

@@ -2038,3 +2038,25 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, `space reapply` says "applied" and applies nothing](reapply-trusts-a-mark-that-a-restore-has-outdated.md)
 - [A receipt of 0.4 on a moved job answers a program's new edit](receipt-of-04-answers-a-new-edit.md)
 - [An erased job's values came back if only a former space had kept its erasure](erased-job-comes-back-if-only-a-former-space-keeps-its-erasure.md)
+- [An app of release 0.2 cannot retry an edit that is too much work](app-of-02-cannot-retry-a-heavy-edit.md)
+- [An entry that release 0.1 queued goes first, if 0.2 did the upgrade](entry-that-01-queued-goes-first.md)
+- [The file of an entry that expired under release 0.2 outlives its erasure](file-of-an-entry-that-expired-under-02.md)
+- [A file whose reference the SDK of 0.4 copied to another space never arrives](file-that-the-sdk-of-04-copied-never-arrives.md)
+- [`first()` was thought to take the wrong child once the retention has passed](first-child-after-the-retention.md)
+- [After a restore, a formula that is published again briefly takes the wrong child](formula-that-is-published-again-takes-the-wrong-child.md)
+- [A hidden text that has a formula merges with no conflict after a refused write](hidden-formulas-text-merges-with-no-conflict.md)
+- [A record's history does not name the admin who applied an edit again](history-omits-the-admin-who-applied-an-edit.md)
+- [A hold changes how often a word stands in a merged text](hold-changes-how-often-a-word-stands.md)
+- [A keep of a merged text is rejected if its writers return in another order](keep-of-a-text-is-rejected-if-its-writers-return-in-another-order.md)
+- [A device shows a later edit without an earlier one, while a job moves](later-edit-shows-without-an-earlier-one.md)
+- [A launch takes longer with a larger encrypted store](launch-grows-with-an-encrypted-store.md)
+- [One lost value of an item opens two conflicts](one-lost-value-opens-two-conflicts.md)
+- [An orphan that is older than an `embed` has no conflict](orphan-that-is-older-than-an-embed.md)
+- [A restored form lists a needless edit, and a retry of such an edit has a needless conflict](restored-form-lists-a-needless-edit.md)
+- [A rule cannot read the parent of a child's row](rule-cannot-read-the-parent-of-a-child-row.md)
+- [A very small cluster dips below half of its capacity in a sudden overload](small-cluster-dips-in-a-sudden-overload.md)
+- [The PostgreSQL source has needless conflicts with a device after a restore](source-conflicts-with-a-device-after-a-restore.md)
+- [A sum that release 0.3 left wrong stays wrong](sum-that-03-left-wrong.md)
+- [Two counts that release 0.1 queued add up with no conflict](two-counts-that-01-queued-add-up.md)
+- [After a restore, a webhook that release 0.3 began sends edits from before `--from-now`](webhook-that-03-began-sends-earlier-edits.md)
+- [A write after a refused one has a needless conflict in a merged list](write-after-a-refused-one-conflicts-in-a-merged-list.md)

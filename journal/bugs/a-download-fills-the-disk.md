@@ -8,3 +8,5 @@
 An encrypted store's heads have no names by which to tell them, so there the commit can still be too large.
 
 **Test.** [`full-disk.test.ts`](../../js/client/test/storage/full-disk.test.ts), on a real file system of 16 MB.
+
+**What is left.** [A script](../../lab/open/admitted/encrypted-store-cannot-leave-the-space-that-filled-its-disk.mjs) shows the encrypted case, with records of 200 bytes on a disk of 48 MB. It did not show on 16 MB, or with records of 4 KB on 64 MB. No fix was tried.

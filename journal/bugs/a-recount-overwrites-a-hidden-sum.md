@@ -14,3 +14,5 @@ The finder had proposed to assume that the sum was hidden, which would give ever
 **The cost** is a few bytes in such an op. A hidden null that somebody wrote is a conflict too. A client of 0.4 still has the bug, since its op does not say what was on show.
 
 **Review.** A model that had not written the fix recounted empty sums on real nodes: with and without a default, before an increment and a typed figure, across a restore, and under a node of 0.4. None had a needless conflict. It did not try moves, or the deletes of parts.
+
+[A script](../../lab/open/scopes/sdk-of-04-recounts-a-hidden-sum-untold.mjs) shows the bug with the SDK of 0.4, where it stays.

@@ -30,3 +30,5 @@ On a real node, eleven kinds of field gave the same results before and after, an
 **Review.** A model tested the arrival's commit on real nodes. Six devices, two of them with the SDK of 0.4, queued moves with fields while a program raced them and three nodes were killed and paused. On 0.5 alone, all of 460 moves took effect whole or not at all.
 With nodes of 0.4 among them, no field of 1,384 moves was lost or counted twice, and 37 were rejected after their record had moved, as in 0.4. Four restores of backups that were taken amid 124 moves ended exact.
 Of 24 kinds of move, with lists, entities, chains and a text of 900 KB, all gave the same records and verdicts as on 0.4. The twin stories, 11 seeds of the simulator and three runs of the fault suite with moves passed, though none of those queues a move. Scoped readers of the new space were not played.
+
+[A script](../../lab/open/admitted/move-that-an-admin-applies-again-is-rejected-after-its-job-has-moved.mjs) shows what is left, for a move that an admin applies again.

@@ -27,3 +27,5 @@ The token is a few bytes longer, and an index reads its space's log once for suc
 **What remains.** If records have entered or left the part before the new index's floor, only the first fix applies. The download then starts again if its pages have changed, or had all been sent.
 
 **Review of the second fix.** An independent test, by a model, found that it [lost children](download-of-a-part-lacks-children.md) if the download went on under an older index. That is mended.
+
+[A script](../../lab/open/scopes/download-of-a-part-starts-again-if-its-jobs-keep-leaving.mjs) shows what remains. One design, which was not tried, would find from the ledgers who held each touched record at the download's start, and check that against its mark.

@@ -15,3 +15,5 @@ Three other designs were considered. To let notes use the disk's reserve would h
 **What it costs.** A file of up to 50,000 notes, which is written at most ten times a second while they change. An edit waits up to a second for each note that its node owes about its subject.
 
 **What is left.** Her work is still refused, and kept, if it reaches the space through another node before the note does, as when the first node is down. So it is if that node is killed within a tenth of a second of her download, or loses its disk.
+
+[A script](../../lab/open/core/work-is-refused-while-the-node-that-owes-its-download-note-is-away.mjs) shows the first case on three nodes. It passes if the first node stays up, although her work then goes through another too.

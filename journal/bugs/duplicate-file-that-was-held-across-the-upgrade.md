@@ -13,3 +13,5 @@
 **What it costs.** One read when a held edit names a file that its author has not proved.
 
 **What is left.** By reading, a restore can lose the proof of a duplicate. If the device no longer has the bytes when its edit returns, the doubt stays. To believe every returning edit would let a changed app name any file in a cluster that has ever been restored.
+
+[A script](../../lab/open/admitted/duplicate-file-is-refused-to-colleagues-after-a-restore.mjs) has since shown that on a real node. The colleague gets 404, although the author's upload ends with no error.

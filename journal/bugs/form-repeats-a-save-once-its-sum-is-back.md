@@ -17,3 +17,5 @@ A related case was seen in Go. A restored copy of a form whose save had brought 
 **Cost.** The SDK keeps a short text in memory for each sum that it has incremented.
 
 **Review.** A model saw the SDK's test fail without the fix. The law of saves held for 300 new seeds in each client.
+
+[A script](../../lab/open/native/form-repeats-its-change-once-a-sum-is-typed-back.mjs) shows what is left, with the SDK on a real node.

@@ -18,3 +18,5 @@
 |---|---|---|---|---|
 | Release 0.4 | 5.7, 3.6 | 4.6, 3.6 | 8.9, 9.9 | 0.13, 0.09 |
 | With this fix | 5.8, 7.7 | 4.8, 6.2 | 9.4, 13.8 | 0.23, 0.36 |
+
+[A script](../../lab/open/admitted/import-of-rows-with-no-ids-reads-the-whole-collection.mjs) shows what is left for a longer file. Beside 20,000 records, the node sends 34 KB for an import of 1,000 rows, and 1.9 MB for one of 1,001.

@@ -28,3 +28,5 @@ The ledger repeats its text further apart than Zstandard's window of 256 KB, so 
 
 That case had once given over 10 s at a load average of 350, and [its yielding](large-moves-and-long-tails-slow-the-neighbours.md) was suspected. We starved three cores with 15 busy processes. It gave 0.8 and 2.1 s with the yielding, and 4.1 and 5.6 s without. With 27 processes, even no attack gave 546 ms, and `moves` 3.6 s.
 Each bystander has an edit due every 120 ms, sends one at a time, and counts from when it was due. So once an ack takes longer than that, the figure grows for as long as the attack lasts, and the slowest edits were the last. We saw no stall.
+
+[A script](../../lab/open/limits/edits-of-thousands-of-ops-can-slow-other-groups.mjs) plays the case `packed`. That has broken its limit only once, so it usually passes.

@@ -11,3 +11,5 @@
 **Test.** `TestANewCopyComesWithAllOfItsUsersNotices` in `internal/shard/scope`.
 
 **Cost.** A new copy reads all the device's notices once.
+
+[A script](../../lab/open/scopes/second-user-of-a-tablet-misses-her-notice.mjs) shows the second user's case, which is still open.

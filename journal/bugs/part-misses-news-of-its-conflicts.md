@@ -20,3 +20,5 @@ The lost values are taken from her op as she wrote it, and not from its cells, s
 **What is left.** A repair replaces a record whole, and leaves no ending for the conflicts that it closes.
 
 **Review.** A model that had not written this played a release and a settled conflict on a job that had left, with the SDKs of 0.4 and 0.5 on a real node. Neither new effect brought the job back or stopped a device. That of 0.5 ended its notice, and that of 0.4 kept it. By reading, a conflict that expires leaves no ending either.
+
+[A script](../../lab/open/scopes/notice-stays-after-an-amendment-closes-its-conflict.mjs) shows the notice that stays after a repair.

@@ -18,3 +18,5 @@
 **Cost.** One more statement in a commit that erases. A store to which this happened under release 0.4 is not mended.
 
 **Review.** A model that had not written the trigger read each place that deletes a mark. A commit deletes its marks before it puts its rows, so the trigger cannot take a row that is written anew. It was not tried on other drivers, or on a full disk.
+
+[A script](../../lab/open/scopes/tablet-keeps-erased-values-after-the-sdks-of-04-and-03.mjs) shows the store that release 0.4 wrote, which has no such trigger and still keeps the values.

@@ -19,3 +19,5 @@
 **Review.** Another model played 32 stories on this code and on release 0.4, with and without a restore, and with retries and an admin's applying. Nothing was held without a restore. The hold never ended for [an array of objects](array-of-objects-from-a-formula-is-held-for-good.md) or [merged changes to the input](start-is-never-found-if-its-inputs-changes-have-merged.md), and [a retry stored stale words](retry-after-a-restore-merges-a-text-into-stale-words.md). Those are mended. It still never ends if the formula had read a child that has left its parent. To end that, the resolver would have to know where each epoch ended, and hold only a write whose author had read beyond.
 
 The hold also took in a figure that was typed into a sum, so a device showed the old total until its colleague had returned. That failed the SDK's test "a sum that starts from a formula counts each lost edit once, in whatever order they return". Such a figure is applied at once again, as in release 0.4. The price is that 49 of 400 random stories of such a sum end with another total, all of them told. A hold only where the formula's input may yet change would end those.
+
+Scripts show the two cases that are open: [the hold that never ends](../../lab/open/operators/restore-holds-a-change-whose-formula-read-a-child-that-has-left.mjs), and [the typed sum](../../lab/open/operators/restore-starts-a-typed-sum-from-a-stale-figure.mjs).

@@ -13,3 +13,5 @@
 **The test** is `TestDamageThatHasReturnedBeforeTheWorkThatItSpoiledIsListed`.
 
 **Review.** A model reverted 400 stories of plain values and sums on a real node, after a restore with another order of return. None ended wrong in silence. Of the 200 sums, 70 were listed and ended otherwise than without the restore, which is the known issue.
+
+[A script](../../lab/open/operators/revert-leaves-a-merged-value-that-returned-out-of-turn.mjs) shows the value that is listed and not put back.

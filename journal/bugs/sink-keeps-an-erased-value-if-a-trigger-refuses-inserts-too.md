@@ -15,3 +15,5 @@
 **Cost.** The sink cannot tell an erasure from another change to a list. So if its space has had any erasure since ten minutes before `as_of`, such a refused row may show null for a list, or for a field with a default or a formula. That lasts until the trigger takes its change.
 
 **Review.** An independent test, by a model, saw the new test fail without the fix, and read the change, but played no new story. The changed test is as strict as it was, and its former case is now the new test's first. The cost above had said that the null lasts ten minutes.
+
+[A script](../../lab/open/office/sink-keeps-an-erased-value-behind-a-trigger-that-refuses-every-write.mjs) shows what is left, on a real PostgreSQL.

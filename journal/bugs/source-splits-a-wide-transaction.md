@@ -11,3 +11,5 @@
 **The test** is `TestATransactionAcrossManySpacesIsOneEditInEach`.
 
 **The cost.** A very long transaction takes more memory, and is planned in larger pieces. `TestAStopInACopyOrALongTransactionDoublesNothing` has more rows so that it is still cut, and `TestARefusalOutdatesTheBatchThatWasPlannedMeanwhile` has two transactions so that it still makes two batches.
+
+[A script](../../lab/open/user/very-wide-transaction-reaches-devices-in-pieces.mjs) shows what is left: with 132,000 rows between two changes to one crew's jobs, its tablet sees the first without the second.

@@ -14,3 +14,5 @@
 The line now ends once the record has the row's new figure, whether the device returns or somebody corrects the record. It costs one indexed query for each batch that changes a sum.
 
 **The test** is `TestAChangeToASumThatARestoreHasLeftShortIsTold`.
+
+[A script](../../lab/open/admitted/taking-a-lost-addition-out-of-a-row-takes-it-out-of-the-record.mjs) shows what is left: the record still goes down to 5, since none of those options could tell the two cases apart.

@@ -16,3 +16,5 @@
 Without `--twins`, every new row is then bad. With `--twins same` it is imported, with a warning. To refuse it there too would stop all new rows for good after any erasure, since an id does not show which release made it.
 
 **Review.** A model that had not written this agrees about erased records. The argument does not cover a record that has moved, whose values are still in its new space. An import could look there, if its token may. That has not been tried.
+
+[A script](../../lab/open/admitted/twins-same-brings-back-an-erased-row-that-02-imported.mjs) shows the row of release 0.2 that is still made again.

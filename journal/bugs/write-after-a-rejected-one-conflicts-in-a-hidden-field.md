@@ -12,4 +12,4 @@
 
 **The test** is `TestAWriteOverARejectedOneHasSeenWhatThatHad`.
 
-**Review.** A model played a write after a refused one. A user who saw the number had no conflict, and one from whom it was hidden had a conflict that kept the hidden value, which 0.4 loses. In a merged list, the user who saw it still had a needless conflict, which 0.4 does not give. It also comes with no hiding, so it has another cause, which was not traced.
+**Review.** A model played a write after a refused one. A user who saw the number had no conflict, and one from whom it was hidden had a conflict that kept the hidden value, which 0.4 loses. In a merged list, the user who saw it still had a needless conflict, which 0.4 does not give. It also comes with no hiding, so it has [another cause](write-after-a-refused-one-conflicts-in-a-merged-list.md).

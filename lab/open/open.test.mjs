@@ -11,8 +11,8 @@ Error.stackTraceLimit = 0; // a script's last line says what went wrong
 
 const HERE = fileURLToPath(new URL(".", import.meta.url));
 const LIMIT_MS = Number(process.env.LIMIT_S ?? 180) * 1000;
-/** Those in `limits` take minutes and up to 12 GB each, so they are played only if they are named. */
-const WANTED = new RegExp(process.env.SCRIPTS || "^(?!limits/)");
+/** Those in `limits` and `replays` take minutes, and those in `oldest` need more releases, so they are played only if they are named. */
+const WANTED = new RegExp(process.env.SCRIPTS || "^(?!limits/|replays/|oldest/)");
 
 const scripts = fs
   .readdirSync(HERE, { recursive: true })
