@@ -380,7 +380,7 @@ Each entry describes the system as it was when the entry was written, figures in
 - [Where an upsert keeps what a row said](what-a-row-said.md)
 - [Every full run of CI since release 0.4, and why it failed](runs-of-ci.md)
 - [Two typed figures that race: a trial that has not landed](typed-figures.md)
-- [What the first fixes to release 0.4 cost](what-the-fixes-to-04-cost.md)
+- [What the fixes to release 0.4 cost](what-the-fixes-to-04-cost.md)
 - [Independent tests of restores, backups and upgrades](independent-tests-of-restores.md)
 - [Independent tests of devices](independent-tests-of-devices.md)
 - [Independent tests of the PostgreSQL source](independent-tests-of-the-source.md)

@@ -18,6 +18,7 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `cb64a2a1` | Shared, at a load average of 40 to 270 | Passed in 20 minutes | |
 | `a61c5d20` | Quiet | Passed in 17 minutes | |
 | `a61c5d20` | CI's own | Passed in 17 minutes | |
+| `d5ed0618` | Shared, at a load average of 100 to 300 | Failed in 12 minutes | A new test of a swapped sum column altered its table before the source's first copy had ended |
 
 ## The second run
 

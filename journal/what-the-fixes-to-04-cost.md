@@ -1,4 +1,4 @@
-# What the first fixes to release 0.4 cost
+# What the fixes to release 0.4 cost
 
 Each pair ran in turn, three times, on a quiet machine of 32 cores. The fixes were timed together, and not one by one. The last small mends came after these runs.
 
@@ -31,11 +31,30 @@ These compare the commits just before and after the fixes, `93b89bca` and `caf17
 
 The first copy's median is 8% lower, and just below the earlier range. It now reads the records once more. We stopped the source's benchmark after 60 s on both commits, before it had given its rate of changes or the delay of write-back.
 
+## Imports and the source, near the end of the fixes
+
+These compare release 0.4 with `aa6bee2c`, so they also have the speed work in between. The two commands ran side by side, on 12 and 20 cores.
+
+    ROWS=50000 lab/bench/import.sh bin/shapeshift
+    go run ./lab/bench/source -rows 100000 -changes 100000 -for 10s
+
+| | Release 0.4 | After |
+|---|---|---|
+| The first import of 50,000 rows | 3.5, 3.8, 4.3 s | 4.3, 4.1, 3.8 s |
+| The same file again | 2.6, 2.9, 3.1 s | 3.3, 3.7, 3.7 s |
+| Every row changed | 5.2, 5.9, 6.2 s | 6.7, 7.5, 6.8 s |
+| One row with no id | 0.04, 0.05, 0.05 s | 0.12, 0.16, 0.13 s |
+| The source's first copy, in rows a second | 15,300, 14,400, 13,100 | 15,400, 13,400, 14,300 |
+| Its changes, in transactions of 20 | 13,800, 13,700, 15,900 | 23,800, 20,000, 23,300 |
+| From a row to a tablet, p99 | 53, 43, 46 ms | 54, 57, 40 ms |
+| From a tablet to the database, p99 | 255, 253, 255 ms | 258, 255, 254 ms |
+
+So a nightly upsert takes 16 to 29% longer, by the medians. The source's tables here have no parents, filters or defaults, so this does not show what the fixes for those cost.
+
 ## Known, and not measured here
 
 - The SDK's core has grown from 129 to 134 KB, gzipped, and its test's limit with it. Most of that is a chunk that is no longer fetched on demand.
-- On a busy machine, an upsert of 50,000 changed rows took 7.8 to 8.0 s, where it had taken 6.9 to 7.7.
 - On a busy machine, 200 removals from a map with hidden fields took 2.9 s, against 1.8 under release 0.4.
-- On a busy machine, to import one row with no id into 100,000 records took 3.4 s, against 0.1.
+- On a busy machine, to import one row with no id into 100,000 records took 3.4 s, against 0.1, before that search was narrowed.
 - An app that names only a load balancer makes about 1.9 handshakes a return. The simulated fleet names every node, so its figures do not show that.
 - A guarded edit reads its record's lineage, a push across shards reads each of them once more, and the SDK goes through its chunks' names at a launch. The benchmarks of the depot, of returns and of a tablet would show those.
