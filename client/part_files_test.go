@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -194,6 +197,47 @@ func TestAMoveNeitherEndsADoubtNorKeepsAnHonestFile(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Her device sends no file, as after a restore, or with the SDK of 0.4. So a colleague's fetch must find what she could see.
+func TestACopyInAMovedJobIsJudgedByTheFieldsThatItsWriterWasSent(t *testing.T) {
+	for unless, isSent := range map[string]bool{`auth.sub == "ana"`: true, `!has(auth.sub)`: false} {
+		t.Run(unless, func(t *testing.T) {
+			t.Parallel()
+			const north = "north:upper"
+			y := &yard{depot: depotWith(t, "{version: 1, "+byTech+", hide: [{collection: jobs, fields: [status], unless: '"+unless+"'}]}"), content: photo(1, 5000)}
+			office, all := y.user("office", crewA, north)
+			y.drawing = must.Get(office.AddFile(bytes.NewReader(y.content), "image/jpeg"))
+			must.Get(all.Create(jobs, "first", fields{"tech": "ana", "status": y.drawing}))
+			must.Get(all.Create(jobs, "second", fields{"tech": "ana"}))
+			y.deliver(office)
+
+			config := y.configFor(auth.Grant{Subject: "ana", WritePart: []string{crewA}}, client.NewMemory(), crewA)
+			config.Network.Proxy = func(r *http.Request) (*url.URL, error) {
+				if strings.Contains(r.URL.Path, "/files/") {
+					return nil, errors.New("no files")
+				}
+				return nil, nil
+			}
+			ana, hers := y.open(config)
+			y.syncsOnce(ana)
+			must.Get(hers.Update(jobs, "second", fields{"tech": "bo", "recall": y.drawing}))
+			must.Get(all.QueueMove(jobs, "second", north, nil))
+			y.syncsOnce(office)
+			y.sync(ana)
+			y.finds(office, "second", north, fields{"recall": y.drawing})
+			y.sync(office)
+			y.hasFile(office.Space(north), y.drawing, y.content)
+
+			bo, _ := y.open(y.configFor(auth.Grant{Subject: "bo", WritePart: []string{north}}, client.NewMemory(), north))
+			his := bo.Space(north)
+			if y.sync(bo); isSent {
+				y.hasFile(his, y.drawing, y.content)
+			} else if _, err := his.OpenFile(y.ctx, y.drawing); !errors.Is(err, client.ErrNotArrived) {
+				t.Errorf("his fetch gives %v", err)
+			}
+		})
 	}
 }
 

@@ -2060,3 +2060,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Two counts that release 0.1 queued add up with no conflict](two-counts-that-01-queued-add-up.md)
 - [After a restore, a webhook that release 0.3 began sends edits from before `--from-now`](webhook-that-03-began-sends-earlier-edits.md)
 - [A write after a refused one has a needless conflict in a merged list](write-after-a-refused-one-conflicts-in-a-merged-list.md)
+- [A file that was copied into a moved job was judged as if its writer had no claims](copy-in-a-moved-job-is-judged-with-no-claims.md)
+- [Each edit waited a second for a lease that a leader of 0.4 could not give](edits-wait-for-a-lease-beside-a-leader-of-04.md)

@@ -17,3 +17,6 @@ Three other designs were considered. To let notes use the disk's reserve would h
 **What is left.** Her work is still refused, and kept, if it reaches the space through another node before the note does, as when the first node is down. So it is if that node is killed within a tenth of a second of her download, or loses its disk.
 
 [A script](../../lab/open/core/work-is-refused-while-the-node-that-owes-its-download-note-is-away.mjs) shows the first case on three nodes. It passes if the first node stays up, although her work then goes through another too.
+
+**Review.** A model that had not written this tried it in a rolling upgrade of three real nodes, where it [made edits wait](edits-wait-for-a-lease-beside-a-leader-of-04.md). The file was gone once its notes had been paid. It has names of spaces and subjects, hashes of labels and positions, and no values of records. It has no number of its own, so it can only gain members that may be ignored.
+By reading, a lease runs from when its note is stored. So a node that returns after weeks with an owed note lets its subject change what her former crew was given meanwhile. That was not played.

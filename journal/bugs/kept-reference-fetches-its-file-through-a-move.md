@@ -15,3 +15,5 @@ Two other designs were considered. The chore that copies a file could have copie
 **What it costs.** A part's new photo in a job that has moved costs a row, and its first fetch by a part costs a call to the first space and a commit. That fetch waits while the first space is away. A move reads a row for each hash in its records. None of this was measured.
 
 **Proofs that are collected.** The proofs of a file go when its space collects it, and nobody may have asked by then. At first such a doubt lapsed, so that honest photos would not be withheld for good. But then a writer had only to wait for the retention. Now each sweep of unused files asks for the proofs that its space lacks, which happens at least thirty times in a retention, and no doubt lapses. `TestAProofOutlastsItsFileInTheSpaceWhereItWasMade` shows it. A sweep makes one cheap read in another space for each such doubt that is still open.
+
+**Review.** A model that had not written this played 70 honest stories on real nodes: seven sources of a file, five ways of moving, and a reassignment or none. It played them with the SDKs of 0.4 and 0.5, across an upgrade from 0.4, and across a restore. All held but [a copy from a field that is hidden from others](copy-in-a-moved-job-is-judged-with-no-claims.md).

@@ -47,7 +47,7 @@ func (w *work) doubtFile(e *edit, guard *rules.Guard, step *lens.Step, hash stri
 	if (mayBeTyped || len(isDoubted) > 0) && !slices.ContainsFunc(sources, isKnown) {
 		doubt := files.Doubt{Record: step.Key, Subject: w.request.Subject, Seen: w.edit.Ops[0].Seen.Cursor}
 		if w.sentTo() != w.tx.Name() {
-			doubt.Source = files.Source{Via: w.sentTo(), HoldsVia: guard.HasHadArrivals}
+			doubt.Source = files.NewSource(w.sentTo(), guard.HasHadArrivals, guard.Hidden)
 			doubt.Put(w.tx, hash, "")
 			return
 		}

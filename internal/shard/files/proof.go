@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -36,6 +37,20 @@ type Source struct {
 	Via string
 	// HoldsVia says that its token could fetch all of that space's files.
 	HoldsVia bool
+	// hidden has the slots that were hidden from that token, since the space which is asked has none of its claims. It is empty if they are unknown.
+	hidden string
+}
+
+// NewSource returns that of an edit whose token was not sent some slots.
+func NewSource(via string, holdsVia bool, hidden []schema.Slot) Source {
+	return Source{via, holdsVia, wire.Freeze(wire.AppendList(nil, hidden, func(s *schema.Slot, b []byte) []byte { return wire.AppendUint(b, uint64(*s)) }))}
+}
+
+// Hidden returns those slots, if they are known.
+func (s *Source) Hidden() (slots []schema.Slot, areKnown bool) {
+	r := wire.NewReader(s.hidden)
+	slots = wire.ReadList(&r, func(s *schema.Slot, r *wire.Reader) { *s = schema.Slot(r.Uint()) })
+	return slots, s.hidden != "" && r.Err() == nil
 }
 
 // Append appends the doubt's bytes.
@@ -45,14 +60,17 @@ func (d *Doubt) Append(b []byte) []byte {
 
 func (d *Doubt) appendValue(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, d.Seen.Epoch), d.Seen.Position)
-	return wire.AppendBool(wire.AppendString(b, d.Via), d.HoldsVia)
+	return wire.AppendString(wire.AppendBool(wire.AppendString(b, d.Via), d.HoldsVia), d.hidden)
 }
 
 // Read reads those.
 func (d *Doubt) Read(r *wire.Reader) {
 	*d = Doubt{Record: wire.ReadKey(r), Subject: r.Text(), Seen: lens.Cursor{Epoch: r.Uint(), Position: r.Uint()}}
 	if r.More() {
-		d.Source = Source{r.Text(), r.Bool()}
+		d.Via, d.HoldsVia = r.Text(), r.Bool()
+	}
+	if r.More() {
+		d.hidden = r.Text()
 	}
 }
 

@@ -49,7 +49,7 @@ func (p *Parcel) bringDoubts(tx *lead.Tx, mentions files.Mentions, hasArrived ma
 	}
 	for _, d := range p.doubts {
 		if d.Via == tx.Name() {
-			d.Source = files.Source{}
+			d.Via, d.HoldsVia = "", false
 		}
 		if hasArrived[d.Record] && files.Read(tx.View, d.hash).Generation != 0 {
 			d.Put(tx, d.hash, "")

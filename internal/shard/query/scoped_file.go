@@ -132,6 +132,10 @@ func (q *FileQuestion) answerForWriters(v *space.View, search *scope.FileSearch,
 
 // couldFetch reports whether the subject of a doubt could fetch the file at its cursor. If the space has kept no claims of hers, her leases must show it.
 func (q *FileQuestion) couldFetch(v *space.View, search *scope.FileSearch, d *files.Doubt, others files.Doubts) bool {
-	audience := search.AudienceOf(cmp.Or(d.Claims(v, q.Hash), value.Null))
+	claims := d.Claims(v, q.Hash)
+	audience := search.AudienceOf(cmp.Or(claims, value.Null))
+	if hidden, areKnown := d.Hidden(); claims == "" && areKnown {
+		audience.Hidden = hidden
+	}
 	return decide.CouldFetch(v, audience, d.Subject, q.Hash, []lens.Cursor{d.Seen}, others.Records())
 }

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -55,10 +56,17 @@ func (c *Client) noteReader(ctx context.Context, note Note) (isNoted bool) {
 	return isNoted
 }
 
+var errNotAwaited = errors.New("the shard's leader may be of a release that gives no leases")
+
 // deliver makes one call for all who have a note with the same key meanwhile, and waits a short time for it.
+// A leader of release 0.4 answers a renewal as if it were busy. So while there may be one, nobody waits for that, and it is tried only briefly.
 func (c *Client) deliver(ctx context.Context, note Note) (isNoted bool, _ error) {
+	timeout, isAwaited := meetingTimeout, note.Renewal == nil || c.MayLease == nil || c.MayLease()
+	if !isAwaited {
+		timeout = meetingWait
+	}
 	done := c.meeting.DoChan(note.key(), func() (_ any, err error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), meetingTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
 		var isNoted bool
 		if note.Meeting != nil {
@@ -71,6 +79,9 @@ func (c *Client) deliver(ctx context.Context, note Note) (isNoted bool, _ error)
 		}
 		return isNoted, err
 	})
+	if !isAwaited {
+		return false, errNotAwaited
+	}
 	select {
 	case result := <-done:
 		return result.Err == nil && result.Val.(bool), result.Err

@@ -3,9 +3,13 @@ package routing_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 )
@@ -53,4 +57,20 @@ func downloadOnALowDisk(t *testing.T, pay func(*node)) {
 		tablet := n.tablet(name, a)
 		n.expect(tablet.push(tablet.edit(update("j", `"count": 1`))), want)
 	}
+}
+
+// Each edit used to wait a second for the lease. One that takes less shows that none does, so a busy machine only needs more tries.
+func TestNoEditWaitsForALeaseThatItsLeaderMayBeTooOldToGive(t *testing.T) {
+	n, _ := withJobs(t)
+	n.MayLease = func() bool { return false }
+	decide.LeaseMethod.Handle(n.leader, func(context.Context, uint32, decide.Renewal) (bool, error) { return false, cluster.ErrBusy })
+	n.Owe(routing.OwedNotes{Notes: []routing.Note{{Renewal: &decide.Renewal{Space: a, Subject: "bo", Keys: make([]byte, 8)}}}})
+	tablet := n.tablet("bo", a)
+	for i := range 30 {
+		began := time.Now()
+		if tablet.push(tablet.edit(update("j", fmt.Sprint(`"count": `, i)))); time.Since(began) < time.Second {
+			return
+		}
+	}
+	t.Error("every edit has waited")
 }
