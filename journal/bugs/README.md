@@ -2062,3 +2062,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A write after a refused one has a needless conflict in a merged list](write-after-a-refused-one-conflicts-in-a-merged-list.md)
 - [A file that was copied into a moved job was judged as if its writer had no claims](copy-in-a-moved-job-is-judged-with-no-claims.md)
 - [Each edit waited a second for a lease that a leader of 0.4 could not give](edits-wait-for-a-lease-beside-a-leader-of-04.md)
+- [A Go device lists an edit that the check of ordinary use calls needless](go-device-lists-a-needless-edit.md)
+- [Failures of the project's checks that have only a replay](sightings-that-have-only-a-replay.md)

@@ -2,4 +2,4 @@
 // by a model.
 import { TSX, replay } from "./lib/replay.mjs";
 
-replay(`${TSX} lab/promises/restores/run.mjs --seed 51033 --nodes 3`, /\bP13\b|deadline exceeded/);
+replay(`${TSX} lab/promises/restores/run.mjs --seed 51033 --nodes 3`, /did not finish/);

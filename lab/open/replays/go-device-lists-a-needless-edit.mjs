@@ -1,0 +1,5 @@
+// In season 70005.1 of ordinary use, Go and Kotlin devices list six edits that the check takes for needless, which is over its limit.
+// It takes three minutes. Written by a model.
+import { TSX, replay } from "./lib/replay.mjs";
+
+replay(`${TSX} lab/checks/ordinary/main.ts --seed 70005 --saves 5000`, /a save from this Base/);
