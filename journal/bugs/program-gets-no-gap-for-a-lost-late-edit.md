@@ -15,3 +15,7 @@ that one lacks, and the gap moves on as it sends its edits again. See `internal/
 **What it costs.** Once in each epoch, such a program's request takes two more commits and a read of each shard to which its edits went, and fails with 503 while one of those is down. In a cluster that has been restored,
 each request of a program that has any late or rejected edit reads one more row. Nothing changes until every node has protocol 22. An edit that the other space has trimmed from its log counts as kept,
 so a program that first writes more than the retention after a restore gets no gap.
+
+**Review.** Another model ran 48 programs on real nodes through three torn restores in a row, with and without moves in between. Every program that kept its edits ended with exact sums, which 0.4 does not achieve.
+Writes, repeats and moves also held during a rolling upgrade of a restored cluster of 0.4. It found that [a retry could count twice](retry-gets-a-gap-and-counts-twice.md), and that
+[a new edit could be taken for a repeat](new-edit-after-a-gap-equals-an-old-one.md). Both are mended.

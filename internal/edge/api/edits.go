@@ -203,10 +203,6 @@ func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.
 	}
 	for i, outcome := range outcomes {
 		run := &proposal.Runs[i]
-		if outcome.Status != wire.Decided {
-			return nil, outOfSequence(model.Gap.With(
-				"edit %d leaves a gap: this writer's next number is %d", run.Seq, outcome.Next), outcome.Next)
-		}
 		size := run.Count() * verdictBytes
 		for _, v := range outcome.Verdicts {
 			size += 2 * int(v.Count) * len(v.Reason)
@@ -220,6 +216,10 @@ func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.
 				verdict.At, verdict.Space = &model.Cursor{Position: v.At.Position, Epoch: v.At.Epoch}, v.Space
 			}
 			verdicts = append(verdicts, verdict)
+		}
+		if outcome.Status != wire.Decided {
+			return nil, outOfSequence(model.Gap.With(
+				"edit %d leaves a gap: this writer's next number is %d", run.Seq, outcome.Next), outcome.Next)
 		}
 	}
 	if mismatch, ok := errors.AsType[*routing.MismatchError](err); ok {

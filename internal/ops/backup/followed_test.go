@@ -53,6 +53,11 @@ func TestAProgramGetsAGapAtAnEditThatAnotherSpaceHasLost(t *testing.T) {
 	paid := func(seq int) []model.Edit {
 		return []model.Edit{edit(seq, "update", "stayed", fields{"title": "paid"})}
 	}
+	unplaced := func(seq int) []model.Edit {
+		e := first.kept[seq-1]
+		e.Former = nil
+		return []model.Edit{e}
+	}
 	type request struct {
 		edits []model.Edit
 		gap   uint64
@@ -65,6 +70,8 @@ func TestAProgramGetsAGapAtAnEditThatAnotherSpaceHasLost(t *testing.T) {
 		"nothing is lost":   {after, []request{{paid(7), 0}}, "invoiced sent"},
 		"it has its edits":  {before, []request{{paid(7), 4}, {paid(7), 4}, {first.kept[3:4], 0}, {paid(7), 5}, {first.kept[4:], 0}, {paid(7), 0}}, "invoiced sent"},
 		"it has kept none":  {before, []request{{paid(7), 4}, {paid(4), 7}, {paid(4), 7}, {paid(7), 0}}, "planned <nil>"},
+		"it retries":        {before, []request{{unplaced(5), 0}, {paid(7), 4}, {first.kept[3:], 0}, {paid(7), 0}}, "invoiced sent"},
+		"its new are equal": {before, []request{{paid(7), 4}, {unplaced(4), 7}, {unplaced(4), 7}, {paid(7), 0}}, "planned <nil>"},
 		"it starts earlier": {before, []request{{first.kept, 0}, {paid(7), 0}}, "invoiced sent"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 // in one space and its effect in another, which may have been put back further. So at a program's first request of an epoch, its carrier
 // asks those spaces how far their logs reach (routing/audit.go). The program then gets a gap at the first edit that one of them lacks.
 //
-// The later numbers stay used. A program that sends the same edits again gets their verdicts, and one that sends others gets a second
-// gap, which takes it back to where it was.
+// The later numbers stay used. A program that sends the same edits again with their former places gets their verdicts, and one that sends
+// others gets a second gap, which takes it back to where it was. A mere retry gets no gap, since its edit could then come under a second number.
 
 // An audit is what a space has found out about one program.
 type audit struct {
@@ -26,15 +26,18 @@ type audit struct {
 	resend uint64
 	// givenUp is the program's next number when it sent other edits instead, or 0.
 	givenUp uint64
+	// sentTo is the number that the last gap gave the program, or 0.
+	sentTo uint64
 }
 
 func readAudit(rs *receipts) (a audit) {
-	rs.view.Decode(programRows, auditRow+rs.row, func(r *wire.Reader) { a = audit{r.Uint(), r.Uint(), r.Uint()} })
+	rs.view.Decode(programRows, auditRow+rs.row, func(r *wire.Reader) { a = audit{r.Uint(), r.Uint(), r.Uint(), r.Uint()} })
 	return a
 }
 
 func (a *audit) save(tx *lead.Tx, rs *receipts) {
-	tx.Put(programRows, auditRow+rs.row, wire.Freeze(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, a.epoch), a.resend), a.givenUp)))
+	b := wire.AppendUint(wire.AppendUint(nil, a.epoch), a.resend)
+	tx.Put(programRows, auditRow+rs.row, wire.Freeze(wire.AppendUint(wire.AppendUint(b, a.givenUp), a.sentTo)))
 }
 
 // unaudited ranges, in order, over the verdicts that are in doubt. It leaves out those of an epoch after which the program has gone on.
@@ -66,11 +69,21 @@ func (w *work) checkAudit(rs *receipts) Stop {
 		w.audit.epoch = w.tx.Epoch()
 		w.audit.save(w.tx, rs)
 	}
-	if w.audit.resend != 0 && w.run.Seq > w.audit.resend {
-		rs.next = w.audit.resend // for the outcome alone, since a run that does not begin saves nothing
+	if w.audit.resend != 0 && w.run.Seq >= rs.next {
+		w.audit.sentTo = w.audit.resend
+		w.audit.save(w.tx, rs)
+		rs.next = w.audit.resend // for the outcome alone, since a run that does not begin saves no receipts
+		return Gap
+	} else if w.startsAfresh(rs) && w.givesUpLost(rs) {
 		return Gap
 	}
 	return NotStopped
+}
+
+// startsAfresh reports whether the run answers a gap with an edit that has no former place, although later numbers are used. Its edits are
+// then new, even if they equal those that had their numbers.
+func (w *work) startsAfresh(rs *receipts) bool {
+	return w.run.Seq == w.audit.sentTo && w.run.Seq+1 < rs.next && w.config.HasFormer != nil && !w.config.HasFormer(w.run.Drafts[0].Text)
 }
 
 // givesUpLost is for a run that has other edits under used numbers. It reports whether a gap has sent its program back to those.
@@ -82,9 +95,9 @@ func (w *work) givesUpLost(rs *receipts) bool {
 	return w.audit.givenUp == rs.next
 }
 
-// noteResent moves the gap past the edits of a run that have their verdicts.
+// noteResent moves the gap past the edits of a run that have their verdicts, unless the run begins after it.
 func (w *work) noteResent(rs *receipts) {
-	if w.audit.resend == 0 || len(w.decided) == 0 {
+	if w.audit.resend == 0 || w.run.Seq > w.audit.resend || len(w.decided) == 0 {
 		return
 	}
 	last := &w.decided[len(w.decided)-1]
