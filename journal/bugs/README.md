@@ -2064,3 +2064,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Each edit waited a second for a lease that a leader of 0.4 could not give](edits-wait-for-a-lease-beside-a-leader-of-04.md)
 - [A Go device lists an edit that the check of ordinary use calls needless](go-device-lists-a-needless-edit.md)
 - [Failures of the project's checks that have only a replay](sightings-that-have-only-a-replay.md)
+- [After a gap, a program's new edit is dropped if it equals the old one with its number](new-edit-after-a-gap-equals-an-old-one.md)
+- [After a gap, a program's new edit to a moved job is rejected as overtaken](new-edit-after-a-gap-is-rejected-as-overtaken.md)
+- [After a restore, a program's retry gets a gap and counts twice](retry-gets-a-gap-and-counts-twice.md)

@@ -12,3 +12,6 @@ The verdict was `applied`, and the job was unchanged.
 **The test** is `TestANewEditIsAppliedUnderANumberThatAnotherSpaceRemembers`, in `internal/ops/backup`. It has edits to one record and to two, and checks that the same edits still count once.
 
 **What it costs.** Seven more bytes in each such receipt. One that 0.4 wrote, or that the release of a held edit wrote, has no digest, and [still answers any edit with its number](receipt-of-04-answers-a-new-edit.md).
+
+**Review.** Another model had programs repeat their edits through every node of a cluster that ran both 0.4 and this change, while their jobs moved. Release 0.4 then backed that cluster up and restored it. Every repeat
+counted once, and so did each new addition under a lost number that was applied. It found that [such an edit can be rejected as `overtaken`](new-edit-after-a-gap-is-rejected-as-overtaken.md), as in 0.4.

@@ -12,3 +12,5 @@ An independent test of the operator's tools, by a model, found this. Release 0.4
 **The test** is `TestAnAdminCanApplyAnEditAgainThatAnotherSpaceHasLost`, in `internal/ops/backup`. It repeats the request while the job goes on to a third space and home again, with the edit lost and with it kept.
 
 **What it costs.** A repeated request for such an edit needs the job's shard. [The list of rejections still shows the old mark](list-shows-a-mark-that-a-restore-has-outdated.md).
+
+**Review.** Another model applied a program's rejected addition again and again on real nodes: under 0.4, in a mixed cluster, after three restores, and as its job moved away and back. It counted once throughout.
