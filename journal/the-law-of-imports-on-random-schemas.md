@@ -18,3 +18,6 @@ So the two laws divide the work: the old one has items that come, go and move, a
 **What it leaves out.** An array's item has no default there, because of [an open bug](bugs/upsert-drops-a-cell-that-equals-its-default.md). Formulas read only their own record, and migrations only add and rename fields. The law of recipes has the other steps.
 
 **Runs.** After the last fix it held on 3,000 new stories, seeds 60000 to 62999. The three older laws held on seeds 70000 to 70099.
+
+**Review.** A second model read the three corrections. The first still sees every edit of an import. The second excuses only a default that emptying the cell had already written. The third lets a deleted record's row be bad or good if an emptied formula's field has a value, but still demands that the record does not change, and that the row is bad if the field differs from its formula.
+The law judges conflicts by job and not by field, so a missing conflict can hide behind another of the same job and night.

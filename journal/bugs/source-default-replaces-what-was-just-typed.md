@@ -15,3 +15,5 @@ Its first version asked for conflicts by a bare position. A restored cluster ref
 **The test** is `TestAColumnsDefaultGivesWayToWhatIsTypedMeanwhile`.
 
 **The cost.** Each edit with defaults takes one more request, for its conflicts. The default shows for a moment, and her device hears of a conflict that then closes. If a rule refuses the source's settlement, the conflict stays. An edit that she makes without having seen the default or the settlement wins, with a needless conflict.
+
+**Review.** A second model had a tablet create 150 jobs a run and type up to six statuses into each, milliseconds apart, with and without kills of the source. The last status stood on both sides every time. About half of the jobs still had a conflict in which the typed status had won over the default, as with release 0.4.

@@ -11,3 +11,5 @@
 **The tests** are in `internal/ops/source/hidden_test.go`.
 
 **The cost.** One read for each such refusal. The child shows for a moment before it is deleted. A delete that an earlier release took for done has left no note.
+
+**Review.** A second model deleted and restored a job from a tablet, over children with `CASCADE`, `SET NULL`, no foreign key or a trigger, written back or not. No row was lost that the database had not deleted itself. If a trigger deletes a child that is not written back, its record is now deleted once the job is restored, with a conflict for the work on it. Release 0.4 left that record with no row.

@@ -20,7 +20,9 @@
 
 **The tests** are in `twins_test.go`. Two of them show that a copy which has fallen behind, and a column that was dropped earlier, prove nothing.
 
-**The cost.** The stream compares each sum with the unused columns behind it, and a comparison for a new sum's column reads the slot once more.
+**The cost.** The stream compares each sum with the unused columns that are newer than the last copy, and a comparison for a new sum's column reads the slot once more.
 A row without the proof still has a conflict: one whose copy fell behind or was null, one that another comparison has read since, and any after `--copy-again`.
 
 The first test failed now and then on a busy machine for that reason. It added its column before the source's first copy had ended, so that copy gave way and read the rows again. It now waits until the source follows.
+
+**Review.** A second model swapped a column three times a run, while a trigger kept the copy level and both sides added, with and without kills of the source. No sum was wrong untold. A run with kills, partitions and the old column kept had 9 conflicts in 60 rows, which were not traced. It found that [a wide table's shadows swelled](source-swells-the-shadows-of-a-wide-table.md).

@@ -17,3 +17,5 @@ A history shows a said cell like a write, so the first version of this fix empti
 
 **The cost.** The first upsert of a cell that its formula gives makes one edit that changes nothing.
 A formula that reads other records still has the first fault. To say such a cell [had been tried](../what-a-row-said.md), and kept the formula's new value in place of the row's. Its script is `lab/open/office/cell-that-equals-a-formula-over-other-records-is-not-written.mjs`.
+
+**Review.** A second model played six random nights on 150 jobs, with and without an upgrade from 0.4. No unchanged cell replaced a technician's figure, and the same file again changed no record. On a record that 0.4 imported, a cell that is newly filled with its formula's value is still dropped, as one with a default is.

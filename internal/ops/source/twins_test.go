@@ -65,3 +65,24 @@ func TestAColumnThatHadASumsFigureAndWasDroppedIsNoCopyOfIt(t *testing.T) {
 	w.start()
 	w.selects("100 10 10 10", allMinutes)
 }
+
+func TestColumnsThatHaveASumsFigureByChanceDoNotSwellTheShadows(t *testing.T) {
+	w := newWorld(t)
+	addZeros := func(prefix string) {
+		for i := range 30 {
+			w.sql("ALTER TABLE wo ADD %s%d int DEFAULT 0", prefix, i)
+		}
+	}
+	const mostTwins = "SELECT coalesce(max(jsonb_array_length(data::jsonb -> 'twins')), 0) FROM shapeshift_source.shadows"
+	addZeros("old")
+	w.follow(w.source())
+	w.hears("following")
+	w.sql("UPDATE wo SET minutes = 0")
+	w.passes()
+	w.selects("0", mostTwins)
+
+	t.Log("of those that are newer than the copy, only the last are watched")
+	addZeros("new")
+	w.sql("UPDATE wo SET title = 'Changed'")
+	w.selects("16", mostTwins)
+}
