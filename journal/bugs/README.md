@@ -2067,3 +2067,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a gap, a program's new edit is dropped if it equals the old one with its number](new-edit-after-a-gap-equals-an-old-one.md)
 - [After a gap, a program's new edit to a moved job is rejected as overtaken](new-edit-after-a-gap-is-rejected-as-overtaken.md)
 - [After a restore, a program's retry gets a gap and counts twice](retry-gets-a-gap-and-counts-twice.md)
+- [The source swells the shadows of a table with many zeros](source-swells-the-shadows-of-a-wide-table.md)
