@@ -21,3 +21,13 @@ The resolver's law has keeps, but no formula and no array of objects. On the sam
 After the fixes we played the law of a record's life on seeds 9810000 to 9810999. Five have a needless conflict. In 9810179, 9810701 and 9810876 the notes end with other words than the judge expects, and in 9810516 a repair of a part gives another history. Those four fail in the same way before the fixes, as does any schema 9800247, and there was no time to trace them. So the law does not hold on new seeds yet.
 
 Only 9810346 was new, and the judge's new rule was at fault: a keep for which another conflict stands in still ranks as its own conflict did, and so gives way to a later delete.
+
+A second reader, a model, then printed each field after every step of the log.
+
+| Seed | What happens | Outcome |
+|---|---|---|
+| 9810876 | Ana cuts a word of her own. Much later Cy's returning edit of another word is released, and her word is back. The conflict that opens is over another of his edits | **A wrong value.** It looks like [the cut word](bugs/cut-word-comes-back-after-a-restore.md), but her cut was made after the restore, which that fix leaves out. It has not been shown on real nodes |
+| 9810701 | Cy's lost word is retried after his own cut of it, and stands with a conflict. A later replay in turn takes it out | The text is what he last wrote. The judge still expects the word |
+| 9810179 | Bo's word was in a rejected edit. His later whole copy moves it, and so adds it | Nobody had cut it, and he had it on show. The judge takes a moved word for unchanged |
+| 9810516 | The law of the history comes after those of the cells and the conflicts, which hold | No value differs |
+| Any schema 9800247 | The server's sum is 0.3 and the judge's 1.3 | The applied differences add up to 0.3. The judge seems to skip one whose typed figure equals the total |

@@ -20,6 +20,10 @@ That allows two outcomes for that one word, since two copies that are typed in o
 
 The judge still catches each planted bug.
 
+**Review.** A second reader, a model, found that this rule asked only the word's last removers. If one user had seen the late copy and cut it, and another had then typed and cut the word unseen, the judge would have let the late copy come back. It now asks every remover.
+The two outcomes that are left differ only in whether a word stands that nobody had seen and cut. `overrules` and `isKeptThroughLaterWork` each require one outcome, and `isDoubted` excuses a total only if a conflict tells of it.
+A returning keep of a winner counts as having been told of its conflict, whatever digest it has. So the judge would not notice if the server dropped such a conflict although its sides had changed. The server does compare the digests.
+
 ## Six more
 
 We played the same 3,000 histories again. Four others had begun to fail since the first survey, and the stricter rule for sums then failed two more.

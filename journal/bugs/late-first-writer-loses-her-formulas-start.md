@@ -13,3 +13,6 @@
 **Cost.** Such a write is now held after a restore until its formula gives its base, as it is if it returns first.
 
 **What is left.** A program's late write gives no start, since nothing says what the formula's inputs were then. `lab/open/admitted/programs-lost-increment-loses-its-formulas-start.mjs` shows that. Nor does a write to an array's items, which are not replayed in turn.
+
+**Review.** An independent test, by a model, played 23 stories of sums, texts and sets on a real node, each with a hold, with none and with the first writer offline, and again on release 0.4. Increments, recounts and clearings ended as with no hold. But [an outdated start undid a later typed value](late-start-undoes-a-value-that-was-typed-over-a-newer-one.md), which is mended.
+The start is kept in a part of the note that 0.4 already reads, and only a leader merges, so it needs no gate. That was read in the code, and not played in a mixed cluster.

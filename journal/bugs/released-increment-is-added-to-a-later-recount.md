@@ -11,3 +11,5 @@
 **Test.** `TestAReleasedAdditionGivesWayToALaterRecount` in `model/resolve`.
 
 **Cost.** None.
+
+**Review.** An independent test, by a model, released an increment and a typed figure after a recount, a clearing and an HTTP write with no base, with and without further increments, on a real node. Each kept the later figure and its increments, and had a conflict.

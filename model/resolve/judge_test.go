@@ -165,7 +165,7 @@ type jobJudge struct {
 	// removals has each removal of a member, even if that has been added since.
 	removals []claimant
 	cuts     [][2]string // each user who has cut a word, and that word
-	words    []claimant  // each addition of a word
+	words    []claimant  // each addition and each cut of a word
 	sums     []addition
 	past     []map[string]string
 	totals   []int
@@ -344,8 +344,8 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 	if x.holds(j.facts[x.fact]) {
 		next = j.facts[x.fact]
 	}
-	if x.topic == "notes" && x.value != "" {
-		if j.words = append(j.words, x); j.isSecondCopy(x) && slices.Contains(book.notesAfter[x.key], x.value) {
+	if x.topic == "notes" {
+		if j.words = append(j.words, x); x.value != "" && j.isSecondCopy(x) && slices.Contains(book.notesAfter[x.key], x.value) {
 			j.facts[x.fact], j.owners[x.fact] = next, []claimant{x}
 			return
 		}
@@ -408,7 +408,9 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 // The two are then one word only if they were typed in one place, which this judge does not follow.
 func (j *jobJudge) isSecondCopy(x claimant) bool {
 	isBlind := func(o claimant) bool { return o.outranks(x.deed) && !o.screens[o.id].any[x.key] }
-	return j.facts[x.fact] == "" && slices.ContainsFunc(j.words, func(twin claimant) bool { return twin.fact == x.fact && twin.deed != x.deed && isBlind(twin) }) &&
+	isTwin := func(o claimant) bool { return o.fact == x.fact && o.value != "" && o.deed != x.deed && isBlind(o) }
+	hasCutIt := func(o claimant) bool { return o.fact == x.fact && o.value == "" && o.screens[o.id].any[x.key] }
+	return j.facts[x.fact] == "" && slices.ContainsFunc(j.words, isTwin) && !slices.ContainsFunc(j.words, hasCutIt) &&
 		!slices.ContainsFunc(j.owners[x.fact], func(remover claimant) bool { return !isBlind(remover) })
 }
 
