@@ -2068,3 +2068,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a gap, a program's new edit to a moved job is rejected as overtaken](new-edit-after-a-gap-is-rejected-as-overtaken.md)
 - [After a restore, a program's retry gets a gap and counts twice](retry-gets-a-gap-and-counts-twice.md)
 - [The source swells the shadows of a table with many zeros](source-swells-the-shadows-of-a-wide-table.md)
+- [A late write's outdated start undid a value that was typed over a newer one](late-start-undoes-a-value-that-was-typed-over-a-newer-one.md)
+- [A restore adds a counted increment to a recount that was kept](restore-adds-a-counted-increment-to-a-recount-that-was-kept.md)

@@ -11,3 +11,5 @@
 **Test.** "a reference to a row of another space refuses an amendment" in `lab/bugs/amendments.test.js`.
 
 **Cost.** An amendment of a lens that computes rows can need `--force` for an id that it would not have changed, or whose record has been erased. The list after a forced amendment leaves these records out, since it could never tell that they had been corrected.
+
+**Review.** An independent test, by a model, tried eight amendments on a real node. One with no reference, a cleared one, a text that only looks like an id, and a row of another lens in the same space all passed. A reference from another space was refused, even from a deleted record or to a row of another lens, and `--force` passed each time. The refusal says that `--force` lists all such records, but by the code it leaves these out, so an operator must note them first.

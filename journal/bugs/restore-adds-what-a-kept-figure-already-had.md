@@ -14,3 +14,5 @@ After two restores, her cursor may be from a lost history that had the addition 
 **Test.** `TestAKeptFigureOverrulesALostAdditionThatItsTypistHadSeen` and `TestTracedHistoriesHoldToTheLaws` in `model/resolve`.
 
 **Cost.** A keep of a doubt looks through the sum's figures.
+
+**Review.** An independent test, by a model, gave 150 jobs at a time random work on sums, texts and sets that follow formulas, on a real node, and then restored it. With no keeps none of 450 jobs changed, where release 0.4 changed 69 in silence. With random keeps one of 600 changed in silence, where 0.4 changed 80: [a kept recount gains an increment](restore-adds-a-counted-increment-to-a-recount-that-was-kept.md). Six more changed with a conflict, and 46 were left out because an edit of theirs was still listed as held or rejected. Those were not traced.
