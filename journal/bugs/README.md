@@ -2070,3 +2070,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The source swells the shadows of a table with many zeros](source-swells-the-shadows-of-a-wide-table.md)
 - [A late write's outdated start undid a value that was typed over a newer one](late-start-undoes-a-value-that-was-typed-over-a-newer-one.md)
 - [A restore adds a counted increment to a recount that was kept](restore-adds-a-counted-increment-to-a-recount-that-was-kept.md)
+- [A cut and paste under a node of release 0.3 loses a photo untold](cut-and-paste-under-a-node-of-03.md)
+- [Live edits wait for seconds beside backlogs on a full node](live-edits-wait-beside-backlogs.md)
+- [A table that becomes unsafe to publish fails its updates while no source runs](table-that-becomes-unsafe-fails-its-updates.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Most of the cost was around the repairs. Every leader forgot its marks and heads, repairs cut backlogs into pieces, and each follower decoded each repair. [The journal](../a-rollback-under-load.md) has the profile.
 
-**Fix.** Those are gone, and the sweep is paced by its work. **It is only lessened:** returns wait about a quarter less on one machine, and a repair still logs its whole record.
+**Fix.** Those are gone, and the sweep is paced by its work. **It is only lessened:** returns wait about a quarter less on one machine, and a repair still logs its whole record. [A script](../../lab/open/limits/amendment-slows-a-busy-clusters-returns.mjs) shows what is left.
 
 **Tests.** Those in `internal/shard/decide/amended_test.go`, which count derived heads and logged changes, `TestADepartureIsToldFromARepairWithoutDecodingItsRecord` and `TestASweepRestsInProportionToItsWork`.
 

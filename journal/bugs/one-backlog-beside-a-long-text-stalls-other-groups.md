@@ -23,4 +23,4 @@ We did not count results against the daily quota, as the finder suggested. Ana's
 
 **Cost.** Ana's backlog drained at 13 edits a second in that run, and at 37 without the charge. A backlog of `hot-crew-merging.yaml` is charged about 35 ms more, of a burst of 4 s.
 
-**It is not gone.** Played again on later code, the script gave 513 ms beside other work, and 327 ms on a quiet machine, against its limit of 250. We have not traced the difference, and the script is back among the open ones.
+**It is not gone.** Played again on later code, the script gave 513 ms beside other work, and 327 ms on a quiet machine, against its limit of 250. We have not traced the difference, and [the script](../../lab/open/limits/one-backlog-beside-a-long-text-stalls-other-groups.mjs) is back among the open ones.
