@@ -34,11 +34,13 @@ func stepsIn(s *client.Space, id string) []any {
 	return job["steps"].([]any)
 }
 
-func (c clipboard) saves(id string, steps ...any) {
-	shown, _ := c.hers.Record(jobs, id)
-	_, _, err := c.hers.Save(jobs, shown, fields{"steps": append([]any{}, steps...)})
-	must.Do(c.T, err)
+func saveSteps(t testing.TB, s *client.Space, id string, steps ...any) {
+	shown, _ := s.Record(jobs, id)
+	_, _, err := s.Save(jobs, shown, fields{"steps": append([]any{}, steps...)})
+	must.Do(t, err)
 }
+
+func (c clipboard) saves(id string, steps ...any) { saveSteps(c.T, c.hers, id, steps...) }
 
 // has checks the minutes and the checks of each step that Bo comes to see in a job.
 func (c clipboard) has(id string, want ...string) {
@@ -96,4 +98,33 @@ func TestASecondCopyOfAnEntryIsAnother(t *testing.T) {
 	}
 	c.has("to", "120 abc", "300 abc")
 	c.has("from", "95 abc")
+}
+
+func TestTwoWhoAddARemovedEntryAgainDoNotBothTakeAwayItsOldSum(t *testing.T) {
+	t.Parallel()
+	c := &crew{ownWorld: worldOf(t, `{create: jobs, fields: {steps: {type: list, of: {hours: {type: int, merge: sum}}}}}`)}
+	c.ana, c.hers = c.open(c.config(1, client.NewMemory()))
+	c.bo, c.his = c.open(c.config(1, client.NewMemory()))
+	must.Get(c.hers.Create(jobs, "j", fields{"steps": []any{fields{"id": "s", "hours": 10}}}))
+	saveSteps(t, c.hers, "j")
+	c.sync(c.ana, c.bo)
+	for _, s := range []*client.Space{c.hers, c.his} {
+		saveSteps(t, s, "j", fields{"id": "s", "hours": 3})
+	}
+	c.sync(c.ana, c.bo)
+	if steps := stepsIn(c.his, "j"); len(steps) != 1 || steps[0].(fields)["hours"] != 3.0 {
+		t.Errorf("the steps are %v, and not one of 3 hours", steps)
+	}
+}
+
+func TestAFormThatGoesOnFromItsCopyOfAnEntryLeavesAColleaguesCopyAlone(t *testing.T) {
+	c := withClipboard(t)
+	c.saves("to", c.step)
+	c.sync(c.ana, c.bo)
+	second := lens.WithValue(stepsIn(c.his, "from")[0].(fields), "minutes", 30)
+	saveSteps(t, c.his, "to", append(stepsIn(c.his, "to"), second)...)
+	c.sync(c.bo, c.ana)
+	base, set := fields{"steps": []any{c.step}}, fields{"steps": []any{lens.WithValue(c.step, "hours", 2)}}
+	must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "to", Base: base, Set: set}))
+	c.has("to", "120 abc", "30 abc")
 }

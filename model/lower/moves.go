@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // An entry that one edit takes out of a whole list and puts in another has moved, and keeps the values that its author cannot see.
@@ -146,7 +147,8 @@ func (w *wholeList) names(id string) bool {
 	return slices.ContainsFunc(w.wanted, func(fields map[string]any) bool { return fields["id"] == any(id) })
 }
 
-// nameCopies is for a base that is the list as its author last saved it. If that copied another record's entry, it means the copy.
+// nameCopies is for a base that is the list as its author last saved it. If that copied another record's entry, it means the copy:
+// the first that is in the list and that the base does not name, as in [draft.copyIfTaken], or else the last. Later ones may be a colleague's.
 func (d *draft) nameCopies(w *wholeList) {
 	rename := func(entries []map[string]any, id, to string) {
 		if at := slices.IndexFunc(entries, func(fields map[string]any) bool { return fields["id"] == any(id) }); at >= 0 {
@@ -158,10 +160,13 @@ func (d *draft) nameCopies(w *wholeList) {
 		if r := d.now().Record(w.Slot, id); !r.Exists() || r.Text(w.Link.Slot) == w.parent {
 			continue
 		}
+		isNamed := func(other map[string]any) bool { return other["id"] == any(copied) }
 		for next := mintID(w.Shape, w.parent+"/"+id, 0); d.now().Record(w.Slot, next).Exists(); next = mintID(w.Shape, w.parent+"/"+next, 0) {
 			copied = next
+			if r := d.now().Record(w.Slot, next); r.IsLive() && r.Text(w.Link.Slot) == w.parent && !slices.ContainsFunc(w.base, isNamed) && !w.names(next) {
+				break
+			}
 		}
-		isNamed := func(other map[string]any) bool { return other["id"] == any(copied) }
 		if copied != "" && !slices.ContainsFunc(w.base, isNamed) && !w.names(copied) {
 			rename(w.base, id, copied)
 			rename(w.wanted, id, copied)
@@ -182,7 +187,7 @@ func (d *draft) arrival(w *wholeList, id string, fields map[string]any) []step {
 		if !d.Program { // to write what has not changed would round, or clear, what only another version shows
 			had, _ := d.DocumentOf(w.Shape, lens.Subject{ID: n.ID, Record: r, Src: src})
 			n.Op, n.Set, n.inCreate = lens.Update.String(), changesIn(w.Shape, had, "", n.Set), true
-			n.missed = slices.Clone(restore.missed)
+			n.missed, n.Recount = slices.Clone(restore.missed), d.takeSums(w.Shape, n.Set)
 		}
 		return []step{restore, n}
 	} else if was.fields == nil && d.recalls(key) {
@@ -200,6 +205,20 @@ func (d *draft) arrival(w *wholeList, id string, fields map[string]any) []step {
 		n.missed = []lens.Exception{{Slot: w.Link.Slot}}
 	}
 	return []step{n}
+}
+
+// takeSums takes the figures for sums out of the changes to a removed entry. They are recounts, since the figures that the entry had
+// were not on show: two who add it again must not both take the difference from those.
+func (d *draft) takeSums(sh *lens.Shape, changes map[string]any) map[string]float64 {
+	figures := map[string]float64{}
+	for _, f := range sh.Shown {
+		figure, isNumber := lens.Encoded(changes[f.Path]).Decode().(float64)
+		if isNumber && (f.Merge == schema.MergeSum || d.MergeRule(f.Slot, d.Version) == schema.MergeSum) {
+			figures[f.Path] = figure
+			delete(changes, f.Path)
+		}
+	}
+	return figures
 }
 
 // missedByForm returns the slots of an entry that a colleague may have written since a form was opened. The form's base lacks the
