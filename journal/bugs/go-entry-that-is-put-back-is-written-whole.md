@@ -11,3 +11,5 @@
 **Test.** `TestAnEntryThatIsPutBackChangesOnlyAsItsUserHasChangedIt` in [put_back_test.go](../../client/put_back_test.go). The tester's 450 random stories of nested forms then ended with the saved values. One had a needless conflict of a kind that the tester had seen before.
 
 **Cost.** None. Such edits are smaller.
+
+**Review.** An independent test, by a model, played stories of entries that are cut, pasted and added again, in both clients, on release 0.4 and on this code. Hidden values, nested lists and a late addition to a sum held. It found that [two who add an entry again each took its old sum away](go-takes-a-removed-entrys-sum-away-twice.md).

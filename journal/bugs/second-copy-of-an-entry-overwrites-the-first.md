@@ -11,3 +11,5 @@
 **Test.** `TestASecondCopyOfAnEntryIsAnother` in [put_back_test.go](../../client/put_back_test.go).
 
 **Cost.** None.
+
+**Review.** An independent test, by a model, sent a list with a second copy twice over HTTP, and that made no third. It found that [the first copy's author then wrote to the second](form-goes-on-in-a-colleagues-copy-of-an-entry.md).
