@@ -29,3 +29,5 @@ No story that had been right went wrong. Seven of the 41 had earlier stopped at 
 
 **What is open.** A save that was made on top of one that is later rejected is still judged by the record, which cannot tell an item that was never written from one that has been removed: `lab/open/native/form-brings-back-an-item-that-it-added-on-top-of-a-rejected-save.mjs`.
 The notes have the items' digests, so a client could work out which items a standing save has written, and leave those out of the next if the record lacks them. That was not built: it is new logic in both clients, and the SDK has no room for it.
+
+**Review.** An independent test, by a model, played 250 random stories in each client on a real node. A form saved a sum three to five times from its first record, while a rule rejected some saves and the office added to it. No total was wrong without a conflict, a listed edit or a refusal, where release 0.4 had two in each client. It did not try lists.
