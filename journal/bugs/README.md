@@ -2073,3 +2073,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A cut and paste under a node of release 0.3 loses a photo untold](cut-and-paste-under-a-node-of-03.md)
 - [Live edits wait for seconds beside backlogs on a full node](live-edits-wait-beside-backlogs.md)
 - [A table that becomes unsafe to publish fails its updates while no source runs](table-that-becomes-unsafe-fails-its-updates.md)
+- [A writer that went on from its own copy of an entry changed a colleague's copy](form-goes-on-in-a-colleagues-copy-of-an-entry.md)
+- [Two Go apps that added a removed entry again each took its old sum away](go-takes-a-removed-entrys-sum-away-twice.md)
+- [The check of ordinary use fails on its first seed](ordinary-use-fails-on-its-first-seed.md)
+- [An older SDK app's paste made a needless copy, which lacked a newer version's values](sdk-paste-leaves-hidden-values-behind.md)

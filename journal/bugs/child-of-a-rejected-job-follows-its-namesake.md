@@ -16,3 +16,5 @@ We also weighed a record that was raised in this very space. Two creates of one 
 **Cost.** A push that names such a record reads the space's kept edits once, if its subject has had a rejection there since the record left. The leader cannot tell once the rejected edit has expired, or if its subject had no room to keep it.
 
 **What is open.** If the other record was still in the space at the rejection, the device shows it under that id, and a new child goes below it, as in release 0.4: `lab/open/native/child-of-a-rejected-job-follows-its-namesake.mjs`. A reference is a plain id, so not even the device knows which job its user meant. To reject such a child would stop her from ever adding to the job that she sees.
+
+**Review.** Another model read the fix and its tests, and found no fault. It did not play the fix on a real node.

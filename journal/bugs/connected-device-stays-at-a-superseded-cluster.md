@@ -14,3 +14,5 @@
 
 **What is open.** A device that writes over 4 MiB to one space within that time still loses the rest, and is told: `lab/open/admitted/connected-tablet-stays-at-a-superseded-cluster.mjs`.
 To dial again after each MiB that is acknowledged would end that, but would also break every large backlog into many connections. It was not built. The old cluster cannot be told to stop, since a rehearsal of a restore would then stop the real one.
+
+**Review.** Another model read the fix and its tests, and found no fault. It did not play the fix on a real node.

@@ -11,3 +11,5 @@
 **Test.** `TestAFileThatIsErasedDuringItsDownloadIsNotKept` in [files_test.go](../../client/files_test.go).
 
 **Cost.** None.
+
+**Review.** Another model read the fix and its tests, and found no fault. It did not play the fix on a real node.
