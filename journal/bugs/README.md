@@ -2077,3 +2077,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [Two Go apps that added a removed entry again each took its old sum away](go-takes-a-removed-entrys-sum-away-twice.md)
 - [The check of ordinary use fails on its first seed](ordinary-use-fails-on-its-first-seed.md)
 - [An older SDK app's paste made a needless copy, which lacked a newer version's values](sdk-paste-leaves-hidden-values-behind.md)
+- [The test of full disks expected a current copy to go while another was behind](test-of-full-disks-expects-a-current-copy-to-go.md)
