@@ -2078,3 +2078,5 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The check of ordinary use fails on its first seed](ordinary-use-fails-on-its-first-seed.md)
 - [An older SDK app's paste made a needless copy, which lacked a newer version's values](sdk-paste-leaves-hidden-values-behind.md)
 - [The test of full disks expected a current copy to go while another was behind](test-of-full-disks-expects-a-current-copy-to-go.md)
+- [The source listed a child as deleted if its parent had just been restored](source-lists-a-child-whose-parent-has-just-been-restored.md)
+- [After a restore, the source listed the delete of a child that had returned hidden](source-lists-the-delete-of-a-child-that-returned-hidden.md)

@@ -6,7 +6,7 @@
 
 **The cause.** `record_deleted` counted as success, although the part was only hidden.
 
-**The fix.** If the parent has a row and the child is not itself deleted, the delete is held. It is tried again as soon as the record shows.
+**The fix.** If the parent has a row and the child is not itself deleted, the delete is held. It is tried again as soon as the record shows. [It is now owed instead](source-lists-the-delete-of-a-child-that-returned-hidden.md).
 
 **The test** is `TestARowThatTheDatabaseDeletedStaysDeletedWhenItsParentIsRestored`.
 

@@ -8,6 +8,6 @@
 
 **The fix.** A refusal replaces what its own batch has held. A step with no space is also listed, and never put in the journal.
 
-**The test** is `TestARowThatIsDeletedWhileItsCreateWaitsStopsNoOther`.
+**The test** is `TestARowThatIsDeletedWhileItsRefusedCreateWaitsStopsNoOther`.
 
 **The cost.** Nothing.

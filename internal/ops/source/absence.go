@@ -58,8 +58,12 @@ func (f *fates) of(ctx context.Context, t *table, id string, seen admin.Sighting
 		}
 		return staysWithParent, err
 	}
-	if seen.Absence == admin.Hidden { // with a record that the row does not name, or its parent has just been restored
-		return isReported, nil
+	if seen.Absence == admin.Hidden { // with a record that the row does not name, unless its parent has just been restored
+		again, err := f.look(ctx, seen.Space, t, id)
+		if again.Record != nil {
+			return staysWithParent, err
+		}
+		return isReported, err
 	} else if seen.Absence == admin.Filtered && removal == isRemoved {
 		if isTheirs, err := f.hasLeftByTheField(ctx, t, id, seen.Space); err != nil || !isTheirs {
 			return isReported, err

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -169,6 +170,34 @@ func TestARowThatIsDeletedWhileItsCreateWaitsStopsNoOther(t *testing.T) {
 	w.follow(w.source())
 	w.selects("", "UPDATE shapeshift_source.problems SET retry = now(); SELECT kind FROM shapeshift_source.problems WHERE id = 'p2'")
 	w.passes()
+	w.writes("d1:a", "restore", "jobs", "hers", nil)
+	w.settles()
+	w.selects("p1", "SELECT id FROM part")
+}
+
+// As above, but the job returns alive, and a rule refuses the part's create.
+func TestARowThatIsDeletedWhileItsRefusedCreateWaitsStopsNoOther(t *testing.T) {
+	w := newWorld(t)
+	stop := w.start()
+	ana, dir := w.device(1), w.backUp()
+	must.Get(ana.Space("d1:a").Create("jobs", "hers", fields{"title": "Leak", "crew": "a"}))
+	w.sync(ana)
+	w.settles()
+	w.sql("INSERT INTO part VALUES ('p2', 'hers', 'nut', 1)")
+	w.settles()
+	w.passes()
+	stop()
+	w.restore(dir)
+	stop = w.follow(w.source())
+	w.hears(`"p2": jobs "hers" does not exist`)
+	stop()
+	w.sync(ana)
+	must.Get(w.client.PublishRules(t.Context(), model.File{Name: "rules.yaml", Source: `{version: 1, rules: [{name: r, collection: jobs.parts, valid: 'sku != "nut"'}]}`}))
+	w.sql("DELETE FROM part WHERE id = 'p2'")
+	w.follow(w.source())
+	w.selects("", "UPDATE shapeshift_source.problems SET retry = now(); SELECT kind FROM shapeshift_source.problems WHERE id = 'p2'")
+	w.passes()
+	w.settles()
 }
 
 func TestAChildThatWaitsWhileItsParentMovesIsFoundByEditsToItsFirstSpace(t *testing.T) {

@@ -1,6 +1,11 @@
 package source_test
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -88,4 +93,63 @@ func TestAChildThatWasDeletedWhileHiddenStaysDeletedWhenItsParentIsInsertedAgain
 			w.selects("p2", "SELECT id FROM part")
 		})
 	}
+}
+
+// The job keeps its row. The office deletes its children one by one, and inserts two of them again.
+func TestTheDeleteOfAHiddenChildIsOwedThoughItsParentHasARow(t *testing.T) {
+	t.Parallel()
+	for name, columns := range map[string][]string{"written back": {"status", "part.qty", "visit.remark"}, "only sent": nil} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.sql("%s; INSERT INTO part VALUES ('p2', 'j1', 'nut', 1)", visits)
+			s := w.withVisits()
+			s.WriteBack = columns
+			w.follow(s)
+			w.hears("following")
+			w.writes("d1:a", "delete", "jobs", "j1", nil)
+			for _, id := range []string{"p1", "p2", "v1", "v2"} {
+				w.sql("DELETE FROM part WHERE id = '%s'; DELETE FROM visit WHERE id = '%[1]s'", id)
+			}
+			w.sql("UPDATE wo SET title = 'Marked' WHERE id = 'j2'")
+			w.shows("d1:a", "jobs", "j2", fields{"title": "Marked"})
+			w.selects("", "SELECT id FROM shapeshift_source.problems WHERE kind = 'to_cluster'")
+			w.sql("INSERT INTO part VALUES ('p2', 'j1', 'nut', 5); INSERT INTO visit VALUES ('v2', 'j1', 'Again')")
+			w.selects("p2; v2", "SELECT id FROM shapeshift_source.problems WHERE kind = 'to_cluster' AND reason <> '' ORDER BY id")
+			w.writes("d1:a", "restore", "jobs", "j1", nil)
+			w.shows("d1:a", "visits", "v1", nil)
+			w.shows("d1:a", "visits", "v2", fields{"remark": "Again"})
+			w.settles()
+			w.selects("p2 5; v2 Again", "SELECT id, qty::text FROM part UNION SELECT id, remark FROM visit ORDER BY id")
+			w.selects("", problems)
+		})
+	}
+}
+
+// The job is restored after the source has read its part as hidden, and before it reads the job again.
+func TestAChildIsNotListedIfItsParentIsRestoredBetweenTwoReads(t *testing.T) {
+	w := newWorld(t)
+	w.start()()
+	w.writes("d1:a", "delete", "jobs", "j1", nil)
+	var hasReadPart, isWaiting atomic.Bool
+	restored, release := context.WithCancel(t.Context())
+	defer release()
+	slow := httptest.NewServer(http.HandlerFunc(func(to http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/p1") {
+			hasReadPart.Store(true)
+		} else if strings.HasSuffix(r.URL.Path, "/j1") && hasReadPart.Load() {
+			isWaiting.Store(true)
+			<-restored.Done()
+		}
+		w.front.Config.Handler.ServeHTTP(to, r)
+	}))
+	t.Cleanup(func() { slow.CloseClientConnections(); slow.Close() })
+	s := w.source()
+	s.Client.URLs = []string{slow.URL}
+	w.follow(s)
+	w.awaits(true, func() any { return isWaiting.Load() })
+	w.writes("d1:a", "restore", "jobs", "j1", nil)
+	release()
+	w.passes()
+	w.selects("", problems)
+	w.settles()
 }

@@ -150,8 +150,7 @@ func (d *delivery) whyOverruled(i int) string {
 }
 
 // isAlreadyGone reports whether an edit was rejected only for deleting a record that is not there. One that is missing after a restore
-// may yet come back, and so may one that is hidden with a parent which has a row. One that a filter hides still shows in other versions.
-// The delete of one that is hidden with any other parent is owed until it shows.
+// may yet come back, and one that a filter hides still shows in other versions. The delete of one that is hidden with a parent is owed until it shows.
 func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict) (bool, error) {
 	isAbsent := v.Code == lens.RecordDeleted || v.Code == lens.RecordErased || v.Code == lens.RecordMissing && !d.isRewound
 	if !isAbsent || len(e.Rows) > 1 || e.Rows[0].Was[lifeOf] != live {
@@ -171,9 +170,9 @@ func (d *delivery) isAlreadyGone(ctx context.Context, e *edit, v *model.Verdict)
 		isOrphan = d.shadows[parent].Values[lifeOf] != live
 	}
 	seen, err := d.Client.Look(ctx, cmp.Or(v.Space, e.Space), t.shape.Name, k.id, d.Version)
-	isHidden := seen.Absence == admin.Hidden || seen.Absence == admin.Filtered
+	hasDeletedParent := isOrphan || t.parent == nil && v.Code == lens.RecordDeleted // a filtered record's absence does not say
 	switch {
-	case err == nil && isHidden && (isOrphan || t.parent == nil && v.Code == lens.RecordDeleted):
+	case err == nil && (seen.Absence == admin.Hidden || seen.Absence == admin.Filtered && hasDeletedParent):
 		d.shadows[k].OwesDelete = d.shadows[k].Values[lifeOf] != live
 		return true, nil
 	case admin.Is(err, model.Forbidden) || admin.Is(err, model.Quarantined): // it has moved there, and the delete is tried again
