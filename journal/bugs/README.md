@@ -2080,3 +2080,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The test of full disks expected a current copy to go while another was behind](test-of-full-disks-expects-a-current-copy-to-go.md)
 - [The source listed a child as deleted if its parent had just been restored](source-lists-a-child-whose-parent-has-just-been-restored.md)
 - [After a restore, the source listed the delete of a child that had returned hidden](source-lists-the-delete-of-a-child-that-returned-hidden.md)
+- [An amendment opened a conflict over figures that release 0.4 had added up](amendment-opens-a-conflict-over-figures-that-04-had-added-up.md)

@@ -152,3 +152,30 @@ func TestARepairKeepsAConflictOverAPositionThatHasSinceBecomeTheOrderOfAList(t *
 	must.Get(0, s.Migrate(entryOf(migration.Amend(s.Translator().Catalog(), migrationFile(2, 1, units("100.0"))))))
 	needSameConflicts(t, []string{"ana 1 lost to bo"}, h.conflicts())
 }
+
+// The figures are installed with their totals and no conflict, as release 0.4 logged them. The delete has the whole history replayed.
+func TestARepairOpensNoConflictThatOnlyOtherRulesWouldHaveOpened(t *testing.T) {
+	split := func(separator string) string {
+		return `{split: jobs.contact, into: [person, phone], separator: "` + separator + `"}`
+	}
+	h := newHistoryOf(values{"hours": 0, "contact": "Al/1"}, `{create: jobs, fields: {hours: {type: int, merge: sum}, contact: string}}`, split("|"))
+	saveJob(h.ana, 1, "update", values{"hours": 1})
+	saveJob(h.bo, 1, "update", values{"hours": 4})
+	needSameConflicts(t, []string{"bo 1 lost to bo"}, h.conflicts())
+	saveJob(h.bo, 2, "update", values{"phone": "2"})
+	saveJob(h.bo, 1, "delete", nil)
+	saveJob(h.bo, 1, "restore", nil)
+
+	s, key := h.server, h.server.Keys()[0]
+	records := map[lens.Key]*resolve.Record{}
+	for _, e := range s.Log {
+		e.Install(records)
+	}
+	records[key].Conflicts = nil
+	must.Get(0, s.Migrate(entryOf(migration.Amend(s.Translator().Catalog(), migrationFile(2, 1, split("/"))))))
+	s.Public.Put(key, s.Resolver().Repair(key, records[key], 9, nil).Effects[0].Whole)
+	needSameConflicts(t, nil, h.conflicts())
+	if want := `{"contact":"Al/2","hours":5,"id":"j"}`; h.job() != want {
+		t.Errorf("the job is %s, and not %s", h.job(), want)
+	}
+}

@@ -31,7 +31,7 @@ type repairing struct {
 // replaySparingly returns a record whose history has been decided again, in the fields to which an amendment makes a difference.
 //
 // An earlier release may have decided the history by other rules. So a value may change only if it differs from what the present
-// rules make of it with the former lenses.
+// rules make of it with the former lenses. Nor does a field that was not amended gain a conflict which they would give it anyway.
 func (res *Resolver) replaySparingly(key lens.Key, r *Record, ops map[lens.OpKey]bool) *Record {
 	return res.replayWith(key, r, &repairing{ops: ops, present: res, restarted: res.restarted(r), checkpointAfter: -1})
 }
@@ -39,11 +39,14 @@ func (res *Resolver) replaySparingly(key lens.Key, r *Record, ops map[lens.OpKey
 func (res *Resolver) replayWith(key lens.Key, r *Record, how *repairing) *Record {
 	fresh := res.replayAll(key, r, how)
 	changed := res.differingFields(key.Table, r, fresh)
-	if len(changed) == 0 {
+	contested := slices.DeleteFunc(res.newlyContested(r, fresh), func(slot schema.Slot) bool { return res.IsAmended(slot, r.sound) })
+	if len(changed)+len(contested) == 0 {
 		return fresh
 	}
 	former := res.replayAll(key, r, &repairing{ops: how.ops, present: res, isFormer: true, ordinals: how.ordinals, checkpointAfter: -1})
 	amended := res.differingFields(key.Table, former, fresh)
+	reopened := res.newlyContested(former, fresh)
+	changed = append(changed, slices.DeleteFunc(contested, func(slot schema.Slot) bool { return slices.Contains(reopened, slot) })...)
 	if how.spared = slices.DeleteFunc(changed, func(slot schema.Slot) bool { return slices.Contains(amended, slot) }); len(how.spared) == 0 {
 		return fresh
 	}
@@ -56,6 +59,24 @@ func (res *Resolver) differingFields(table schema.Slot, a, b *Record) (fields []
 	for _, s := range res.t.Slots(table) {
 		if first := s.Field()[0].ID; !these[s.Index].Equal(those[s.Index]) && !slices.Contains(fields, first) {
 			fields = append(fields, first)
+		}
+	}
+	return fields
+}
+
+// newlyContested returns the first slot of each field in which a record has a conflict that it did not have before.
+func (res *Resolver) newlyContested(before, after *Record) (fields []schema.Slot) {
+	had := make(map[lens.ConflictID]bool, len(before.Conflicts))
+	for i := range before.Conflicts {
+		had[before.Conflicts[i].ID()] = true
+	}
+	for i := range after.Conflicts {
+		if c := &after.Conflicts[i]; c.Kind == lens.Overwrite && !had[c.ID()] {
+			for _, set := range c.Lost.Sets {
+				if s := res.t.Slot(set.Slot); s != nil && !slices.Contains(fields, s.Field()[0].ID) {
+					fields = append(fields, s.Field()[0].ID)
+				}
+			}
 		}
 	}
 	return fields
