@@ -105,7 +105,7 @@ func TestASignOutSparesTheAppliedEditsOfAColleagueWhosePartItsCopyHasReplaced(t 
 
 func keptOf(c *Client) (all string) {
 	for _, e := range c.Space(here).history {
-		if all += e.notes.User + ":"; e.edit.IsStub() {
+		if all += e.notes.User + ":"; e.edit.IsStub() && len(e.edit.Ops) == 1 && len(e.edit.Ops[0].Writes) == 0 {
 			all += "stub of "
 		}
 		all += e.edit.Ops[0].ID + " "
@@ -137,6 +137,16 @@ func TestAHistoryThatIsTooLongKeepsAStubForEachUser(t *testing.T) {
 	must.Do(t, c.update(func() error { s.trimHistory(len(s.history[3].body)); return nil }))
 	if got := keptOf(c); got != "bo:stub of 0 ana:stub of 2 ana:3 " {
 		t.Errorf("the history has %s", got)
+	}
+}
+
+func TestTheStubOfAUserWhoHasSignedOutIsNotUnsentWork(t *testing.T) {
+	c := tabletOf(t, NewMemory(), "ana")
+	echo(t, c, must.Get(c.Space(here).Create("jobs", "j", nil)))
+	must.Get(c.SignOut(true))
+	must.Do(t, c.update(func() error { return c.startOver(c.identity.Epoch + 1) }))
+	if unsent := c.Unsent(); len(c.queue) != 1 || len(unsent) > 0 {
+		t.Errorf("with %d edits in the queue, there is unsent %v", len(c.queue), unsent)
 	}
 }
 

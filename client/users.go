@@ -84,7 +84,9 @@ func (c *Client) Unsent() map[string]int {
 func (c *Client) unsent() map[string]int {
 	counts := map[string]int{}
 	for _, e := range slices.Concat(c.queue, c.editsWhere((*Edit).waitsForAccess)) {
-		counts[e.notes.User]++
+		if !e.edit.IsStub() { // it only asks whether a restore has lost work, and its user may never return
+			counts[e.notes.User]++
+		}
 	}
 	for _, u := range c.uploads {
 		counts[u.User]++

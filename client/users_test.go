@@ -3,9 +3,11 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -63,17 +65,31 @@ func TestATabletChangesHandsWhileItIsOpen(t *testing.T) {
 	must.Do(t, c.SetUser("ana", configOf("ana").Network.Token))
 	sees("his", "sent", "unsent")
 	d.syncsOnce(c)
+	// search counts the stored edits, and how often their bodies and all rows have what she wrote. An edit's body is stored in base64.
+	search := func() (edits, bodies, rows int) {
+		for key, value := range must.Get(storage.Load()) {
+			var edit struct {
+				Body []byte `json:"body"`
+			}
+			if strings.HasPrefix(key, "edit/") {
+				must.Do(t, json.NewDecoder(bytes.NewReader(value)).Decode(&edit)) // a checksum follows
+				edits++
+			}
+			bodies += bytes.Count(edit.Body, []byte(ref))
+			rows += bytes.Count(value, []byte(ref))
+		}
+		return edits, bodies, rows
+	}
+	if _, bodies, _ := search(); bodies == 0 {
+		t.Error("the search does not find her edit, even before she signs out")
+	}
 	if unsent := must.Get(c.SignOut(true)); unsent > 0 || len(c.Unsent()) > 0 {
 		t.Errorf("there is unsent %v", c.Unsent())
 	}
 	stored := must.Get(storage.Load())
-	edits := 0
-	for key, value := range stored {
-		if bytes.Contains(value, []byte(ref)) {
-			t.Errorf("%s still has what she wrote", key)
-		} else if has(map[string][]byte{key: value}, "edit") {
-			edits++
-		}
+	edits, bodies, rows := search()
+	if bodies+rows > 0 {
+		t.Errorf("what she wrote is still in %d edits and %d other places", bodies, rows)
 	}
 	if has(stored, "record") || has(stored, "page") || edits != 2 {
 		t.Errorf("once its last user has gone, the tablet still holds the space, or %d edits in place of a stub for each user", edits)

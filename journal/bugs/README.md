@@ -2081,3 +2081,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The source listed a child as deleted if its parent had just been restored](source-lists-a-child-whose-parent-has-just-been-restored.md)
 - [After a restore, the source listed the delete of a child that had returned hidden](source-lists-the-delete-of-a-child-that-returned-hidden.md)
 - [An amendment opened a conflict over figures that release 0.4 had added up](amendment-opens-a-conflict-over-figures-that-04-had-added-up.md)
+- [After a restore, a tablet counted unsent work for everybody who had ever signed out](a-stub-counts-as-unsent-work.md)
+- [An edit that was made while a restore denied a part outlasted its user's access](an-edit-made-while-a-part-is-denied-outlasts-access.md)
+- [An erasure did not reach a tablet whose part a restore had denied](an-erasure-waits-for-the-rules-on-a-denied-tablet.md)

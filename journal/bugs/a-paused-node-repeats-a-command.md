@@ -17,3 +17,6 @@ But it needs a read before each command and a rule for each kind, and a revocati
 **Cost.** One or two more reads of the directory for each such command. A command that has given up a try adds about 50 bytes to the directory, for good. A node of 0.4 ignores the headers and stores the list like any other, so there is no gate.
 
 **What it does not cover.** A command that failed or was interrupted, and a try that a node of 0.4 handles. `cluster add`, `remove` and `split` are checked only as they begin. `cluster abandon`, `recover` and `destroyed` are not checked, since they may have to work without the directory.
+
+**Review.** An independent test by a model ran three real nodes with none, one, two and all of them on 0.5, and with either release as the directory's leader. Both releases' commands succeeded at each node after a broken try.
+Each of 20 late tries from a command of 0.5, given to a node of 0.5, was refused or moved nothing. Nodes went back to 0.4 with the list in their directory. Both releases' backups of that cluster were restored into both.

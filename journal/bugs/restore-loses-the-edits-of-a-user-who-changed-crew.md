@@ -14,3 +14,8 @@ Both clients now list a forbidden stub as `lost`. The server could have said so 
 **Tests.** `js/client/test/dropped-history.test.ts`, and the tests of stubs in `client/turns_test.go`. Two Go tests had asked that no edit outlast a sign-out. They now ask for exactly one stub for each user, with no values.
 
 **Cost.** The time of one edit and the id of its record stay on the device after a sign-out, for each space.
+
+**Review.** An independent test by a model restored backups that had all of a former member's edits, and none was listed as lost. The last edit had been retried, had followed a moved job, was at a retired version or was on an erased job. One that was really lost was listed, also with `--set-aside` and after a second restore.
+The SDK of 0.4 opens a store that has stubs, and syncs. It lists a forbidden stub as `forbidden`, and drops it once access returns, so it tells no more than it did.
+The test mended [the count of unsent work](a-stub-counts-as-unsent-work.md), and a sentence in the reference: a space does not list an edit from somebody who may not write to it.
+Of the two changed Go tests, one took any edit with a stub's code for a stub, and now also asks that it has no writes. The other searched for her value in rows that have it in base64, so it would have passed with both edits whole. It now decodes them, and first shows that it finds the value. The Go client keeps a denied user's own applied edits whole, as it did, and asks whether they are erased.

@@ -12,4 +12,7 @@
 
 **Tests.** The last four in `js/client/test/dropped-history.test.ts`, against a real node, so they also fail if the reason changes.
 
-**Cost.** An erasure reaches those edits only once the rules are published and she has synced.
+**Cost.** At first, an erasure reached those edits only once the rules were published and she had synced.
+
+**Review.** An independent test by a model searched a real tablet's files after this denial. A change of crew, a sign-out and `leave` removed her earlier edits. So did an erasure once the rules were published, also of a job that had moved or left her part.
+It mended [an edit from during the denial that stayed](an-edit-made-while-a-part-is-denied-outlasts-access.md), and [the wait of an erasure](an-erasure-waits-for-the-rules-on-a-denied-tablet.md).

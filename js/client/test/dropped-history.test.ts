@@ -10,7 +10,7 @@ import { DEPOT, MEDIA, REPORTS, SCOPES } from "./support/parts.js";
 import { generate } from "./support/schemas.js";
 
 /** A cluster that checks tokens, with a backup that has Ana's job "j", and a tablet on which she has made that. */
-async function start(grant = "--write") {
+async function start(grant = "--write", hasJob = true) {
   const dir = scratchDir();
   const [key, rules, backup, file] = ["key", "rules.yaml", "b", "db"].map((n) => join(dir, n));
   const data = join(dir, "data");
@@ -20,6 +20,7 @@ async function start(grant = "--write") {
     shapeshift("token", "--key", key, "--subject", user, ...grants);
   const admin = await tokenOf("root", "--admin");
   let url = "";
+  let unsent = {};
   let stop: (() => unknown) | undefined;
   const found = async (...flags: string[]) => {
     await stop?.();
@@ -36,6 +37,7 @@ async function start(grant = "--write") {
     await device.db.synced();
     await work?.(device);
     if (device.db.user) await device.db.synced();
+    unsent = device.db.unsent;
     const seen = { job: device.jobs.get("j"), listed: device.db.rejected.map(({ code }) => code) };
     await device.db.close();
     return seen;
@@ -43,7 +45,7 @@ async function start(grant = "--write") {
   const publish = () => run("rules", "publish", rules);
   await found("--migrations", MEDIA);
   await publish();
-  await visit("ana", DEPOT, ({ jobs }) => jobs.create({ id: "j", title: "ana" }));
+  await visit("ana", DEPOT, ({ jobs }) => hasJob && jobs.create({ id: "j", title: "ana" }));
   await run("backup", backup);
   return {
     run,
@@ -52,6 +54,7 @@ async function start(grant = "--write") {
     write: (user: string, extra: string) =>
       visit(user, DEPOT, ({ jobs }) => jobs.update("j", { extra })),
     restore: () => found().then(() => run("restore", backup, "--keep-tokens")),
+    unsent: () => unsent,
     stored: () => readFileSync(file, "latin1"),
   };
 }
@@ -81,6 +84,14 @@ test("each user who has signed out and removed the space is told", async () => {
   expect(stored()).not.toContain("Secret of");
   await restore();
   for (const user of ["ana", "bo"]) expect((await visit(user)).listed).toEqual(["lost"]);
+});
+
+test("the stub of a user who has signed out is not counted as unsent work", async () => {
+  const { visit, restore, unsent } = await start();
+  await visit("ana", DEPOT, ({ db }) => db.signOut({ remove: true }));
+  await restore();
+  await visit("bo");
+  expect(unsent()).toEqual({});
 });
 
 test("a tablet that leaves a space lists its last edit, which had followed a moved job", async () => {
@@ -130,3 +141,31 @@ test.each(["changes crew", "signs out"])("they leave the tablet if she then %s",
   else await visit("ana", DEPOT, ({ db }) => db.signOut({ remove: true }));
   expect(stored()).not.toContain("Secret valve");
 });
+
+/** Ana's tablet has no earlier edit, and she makes a job while a restored cluster denies her part. */
+async function writtenWhileDenied() {
+  const world = await start("--write-part", false);
+  await world.restore();
+  await world.visit("ana", DEPOT, ({ jobs }) =>
+    jobs.create({ id: "j", title: "ana", extra: "Secret valve" }),
+  );
+  expect(world.stored()).toContain("Secret valve");
+  return world;
+}
+
+test.each(["changes crew", "signs out"])("so do those made meanwhile, if she %s", async (how) => {
+  const { visit, stored } = await writtenWhileDenied();
+  if (how === "changes crew") expect((await visit("ana", REPORTS)).job).toBeUndefined();
+  else await visit("ana", DEPOT, ({ db }) => db.signOut({ remove: true }));
+  expect(stored()).not.toContain("Secret valve");
+});
+
+test.each([deniedForNow, writtenWhileDenied])(
+  "an erasure does not wait for the rules (%#)",
+  async (story) => {
+    const { run, visit, stored } = await story();
+    await run("erase", "record", DEPOT, "jobs", "j", "--version", "1", "--now");
+    expect((await visit("ana")).job).toBeUndefined();
+    expect(stored()).not.toContain("Secret valve");
+  },
+);

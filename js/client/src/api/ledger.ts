@@ -1,7 +1,7 @@
 // What has become of the device's edits: those pending, rejected, set aside and in conflict.
 // All of it is read from the store, so it is the same in every tab and at every launch.
 
-import { entry, equal, freeze, unlessSame } from "../base/data.js";
+import { addTo, entry, equal, freeze, unlessSame } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
 import type { RowWrite } from "../storage/storage.js";
@@ -119,8 +119,7 @@ export class Ledger {
     if (this.counted?.revision === this.revision) return this.counted.unsent;
     const { rows } = this.store;
     const counts = new Map([...rows.backlog.unsent].filter(([, count]) => count > 0));
-    for (const [, { user }] of rows.filtered(REJECTED, awaitsAccess))
-      counts.set(user, (counts.get(user) ?? 0) + 1);
+    for (const [, { user }] of rows.filtered(REJECTED, awaitsAccess)) addTo(counts, user);
     const unsent = freeze(Object.fromEntries(counts));
     const before = this.counted?.unsent;
     this.counted = { revision: this.revision, unsent: equal(unsent, before) ? before! : unsent };

@@ -103,6 +103,10 @@ export function entry<K, V>(
   return value;
 }
 
+/** Adds to the count of a key, which starts at 0. */
+export const addTo = <K>(counts: Map<K, number>, key: K, step = 1) =>
+  counts.set(key, (counts.get(key) ?? 0) + step);
+
 /** Returns a frozen copy of an object, with one more property that is made when it is first read. */
 export function withLazy<T extends object, K extends string, V>(object: T, key: K, make: () => V) {
   let value: V | undefined;

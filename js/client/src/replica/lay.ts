@@ -1,7 +1,7 @@
 // Showing one pending op on top of a record. Nothing here merges, or finds a conflict: the leader may decide otherwise, and the
 // device then shows what the log says. So any SDK may improve on this.
 
-import { entry, equal } from "../base/data.js";
+import { addTo, entry, equal } from "../base/data.js";
 import { toJson } from "../expr/index.js";
 import {
   applyDiff,
@@ -227,8 +227,7 @@ function layItems(type: Type, write: SlotWrite, present: Value): Value {
 export function surplusOf(base: Value, value: Value): Map<string, number> {
   const surplus = new Map<string, number>();
   for (const [members, step] of [[value, 1] as const, [base, -1] as const])
-    for (const name of listOf(members).map((member) => toJson(member)))
-      surplus.set(name, (surplus.get(name) ?? 0) + step);
+    for (const name of listOf(members).map((member) => toJson(member))) addTo(surplus, name, step);
   for (const [name, count] of surplus) if (count === 0) surplus.delete(name);
   return surplus;
 }

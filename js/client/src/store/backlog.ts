@@ -1,11 +1,14 @@
 // An index of the queue, so that no commit has to go through a backlog to find the few edits that concern it.
 // It is derived from the rows, and is never stored.
 
-import { entry } from "../base/data.js";
-import type { Address, Parent } from "../lens/index.js";
+import { addTo, entry } from "../base/data.js";
+import type { Address, Op, Parent } from "../lens/index.js";
 import type { Readable } from "./buckets.js";
 import { QUEUE, SPACES, type OwnOp, type QueuedEdit, type WrittenEdit } from "./layout.js";
 import { placeOf } from "./places.js";
+
+/** Reports whether an op is all that is left of an applied edit, and only asks whether a restore has lost that. */
+export const isStub = ({ again }: Op) => again?.rejected === "lost";
 
 /** Returns the parents that an op names for its record, if that was not born yet. */
 export function createdBelow({ create, needs, under, parents = [] }: OwnOp): readonly Parent[] {
@@ -48,7 +51,7 @@ class Line {
 }
 
 export class Backlog {
-  /** By user, how many edits are pending or set aside. */
+  /** By user, how many edits are pending or set aside. A stub is no work that waits to be sent. */
   readonly unsent = new Map<string, number>();
 
   private readonly undecided = new Line();
@@ -106,8 +109,8 @@ export class Backlog {
     entry(this.applied, isPlain ? space : "", () => new Line()).set(key, at.length > 0 ? first : 0);
   }
 
-  private count({ user, applied, quiet }: QueuedEdit, step: number): void {
-    if (!applied && !quiet) this.unsent.set(user, (this.unsent.get(user) ?? 0) + step);
+  private count({ user, applied, quiet, ops }: QueuedEdit, step: number): void {
+    if (!applied && !quiet && !ops.some(isStub)) addTo(this.unsent, user, step);
   }
 
   private renumber(key: string, before?: QueuedEdit, after?: QueuedEdit): void {

@@ -1,12 +1,13 @@
 // Forgetting what the server has erased: records, fields and files.
 
+import { entry } from "../base/data.js";
 import { DELETED, nameOfKey, type Address, type Side, type SlotValue } from "../lens/index.js";
 import { MAX_ERASED_RECORDS, type Erased } from "../wire/frames.js";
 import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
-import { blankNote, changeHistory, type DecidedEdit } from "./history.js";
+import { blankNote, changeHistory, editsOf, type DecidedEdit } from "./history.js";
 import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } from "./layout.js";
-import { DOUBTED, SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
+import { DOUBTED, READERS, SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
 import { placeOf } from "./places.js";
 import { createdBelow } from "./backlog.js";
 import { filesIn, flagged, withoutValues } from "./queue.js";
@@ -31,11 +32,17 @@ const asked = ({ provisional, seen }: OwnOp, { table, id, home }: Address): Addr
 const nameIn = (space: string, address: Address) =>
   `${space} ${nameOfAddress({ home: space, ...address })}`;
 
-/** Returns the edits that are rejected or set aside. */
+/** Returns the edits that are rejected or set aside, and those that are applied in a space of which the device has no copy. */
 const keptEdits = (rows: Readable) =>
-  [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)].map(
-    ([, edit]) => edit,
-  );
+  [
+    ...rows.all(REJECTED),
+    ...[...rows.all(QUEUE)].filter(
+      ([, edit]) => edit.aside || (edit.applied && !rows.get(READERS, edit.space)),
+    ),
+    ...[...rows.all(SPACES)].flatMap(([space]) =>
+      rows.get(READERS, space) ? [] : editsOf(rows, space),
+    ),
+  ].map(([, edit]) => edit);
 
 /** Yields each value, with its record, in those and in the conflicts. */
 function* keptValues(
@@ -64,10 +71,7 @@ export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boo
   for (const [, each] of rows.all(DOUBTED)) unwatched.push([each.space, each]);
   for (const [space, { table, id, home = space }] of unwatched) {
     const address = { table, id, ...(home !== space && { home }) };
-    bySpace.set(
-      space,
-      (bySpace.get(space) ?? new Map()).set(nameOfAddress({ table, id, home }), address),
-    );
+    entry(bySpace, space, () => new Map()).set(nameOfAddress({ table, id, home }), address);
   }
   const questions: Erased[] = [];
   for (const [space, addresses] of bySpace) {

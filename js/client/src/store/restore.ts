@@ -1,12 +1,13 @@
 // Starting again with a cluster that has been restored, or with another.
 
 import { keyOfOp, nameOfOp, type Again, type Version } from "../lens/index.js";
+import { isStub } from "./backlog.js";
 import { disowned, rewind } from "./copies.js";
 import { takeHistory, type DecidedEdit } from "./history.js";
 import { ARRIVALS, BUNDLES, CATALOG, CONFLICTS, device, FORMER, QUEUE } from "./layout.js";
 import { REJECTED, SPACES, UNKNOWN_EPOCH, updateDevice } from "./layout.js";
 import type { WrittenEdit } from "./layout.js";
-import { asWritten, isStub } from "./queue.js";
+import { asWritten } from "./queue.js";
 import type { Transaction } from "./rows.js";
 import { sumPinner } from "./sums.js";
 import { tied } from "./ties.js";

@@ -1,7 +1,7 @@
 // An array is one value, and each object in it, at any depth, has a hidden id. Writes, bases and cells carry
 // those ids. Apps, expressions and rules never see them. spec/arrays.md is the normative text.
 
-import { define, entry, equal, isPlain, type Plain } from "../../base/data.js";
+import { addTo, define, entry, equal, isPlain, type Plain } from "../../base/data.js";
 import { encodeUtf8 } from "../../base/platform.js";
 import { compareText, toJson } from "../../expr/index.js";
 import type { Type, Value } from "../catalog.js";
@@ -142,8 +142,7 @@ function deriveAll(type: Type, v: Value, scope: string): Value {
     if (isPlain(item) && !idOf(item)) {
       const stem = `${LOCAL}_${hash(scope + contentOf(type.of!, item as Item))}`;
       let id = stem;
-      while (taken.has(id))
-        id = `${stem}-${repeats.set(stem, (repeats.get(stem) ?? 0) + 1).get(stem)}`;
+      while (taken.has(id)) id = `${stem}-${addTo(repeats, stem).get(stem)}`;
       taken.add(id);
       item = { [ID]: id, ...item } as Item;
     }

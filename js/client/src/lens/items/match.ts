@@ -1,7 +1,7 @@
 // Which shown item each saved one is, when a deep copy has lost the hidden ids. It runs once, on the device, and only
 // its result is sent. So any SDK may improve it.
 
-import { entry } from "../../base/data.js";
+import { addTo, entry } from "../../base/data.js";
 import { toJson } from "../../expr/index.js";
 import type { Type, Value } from "../catalog.js";
 import { ascending } from "./cut.js";
@@ -63,7 +63,7 @@ class Side {
 
 function tally(texts: string[]): Map<string, number> {
   const counts = new Map<string, number>();
-  for (const text of texts) counts.set(text, (counts.get(text) ?? 0) + 1);
+  for (const text of texts) addTo(counts, text);
   return counts;
 }
 
