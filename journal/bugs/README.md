@@ -2062,7 +2062,7 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A write after a refused one has a needless conflict in a merged list](write-after-a-refused-one-conflicts-in-a-merged-list.md)
 - [A file that was copied into a moved job was judged as if its writer had no claims](copy-in-a-moved-job-is-judged-with-no-claims.md)
 - [Each edit waited a second for a lease that a leader of 0.4 could not give](edits-wait-for-a-lease-beside-a-leader-of-04.md)
-- [A Go device lists an edit that the check of ordinary use calls needless](go-device-lists-a-needless-edit.md)
+- [A Go form that outlasts an amendment lists a needless edit](go-device-lists-a-needless-edit.md)
 - [Failures of the project's checks that have only a replay](sightings-that-have-only-a-replay.md)
 - [After a gap, a program's new edit is dropped if it equals the old one with its number](new-edit-after-a-gap-equals-an-old-one.md)
 - [After a gap, a program's new edit to a moved job is rejected as overtaken](new-edit-after-a-gap-is-rejected-as-overtaken.md)
@@ -2084,3 +2084,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [After a restore, a tablet counted unsent work for everybody who had ever signed out](a-stub-counts-as-unsent-work.md)
 - [An edit that was made while a restore denied a part outlasted its user's access](an-edit-made-while-a-part-is-denied-outlasts-access.md)
 - [An erasure did not reach a tablet whose part a restore had denied](an-erasure-waits-for-the-rules-on-a-denied-tablet.md)
+- [The check of restores blamed the SDK's own create when a restore made it pending again](check-of-restores-blames-a-create-that-is-sent-again.md)
+- [A Go device does not finish `Sync` in two minutes, in the check of restores](go-sync-outlasts-three-restores.md)
+- [The notice of a typed total stays after the next total has closed its conflict](notice-of-a-total-stays-after-the-next-total.md)

@@ -25,11 +25,11 @@ Each script's command was played when it was written, on seven cores of a machin
 
 ## New sightings
 
-Those runs showed three more things. None is traced, and the nodes' data were not kept.
+Those runs showed three more things, and each has a page of its own.
 
-- **A device listed an edit with no mark,** in ten reads of one run of the check of restores with seed 71004. The check calls that "an edit that nobody made". Each of its saves has a mark, but the SDK's own create of a lost customer has none, and the check excuses that only while it is pending just ahead of its retry. So the judge may be wrong. See [the script](../../lab/open/replays/device-holds-an-edit-that-nobody-made.mjs).
-- **A Go device did not finish `Sync` in two minutes,** in another run with that seed. It was online, with 42 edits pending. All three restores fell within those minutes, and each device of the SDK had over 170 edits unsent, so the nodes were far behind. That fits starved cores, but does not prove it.
-- **A write to a moving job's sum had a conflict with itself,** once in 5,642 edits of the check of promises with seed 15579, which breaks P12. Both sides were the same edit, and the check found nothing lost. See [the script](../../lab/open/replays/write-to-a-sum-conflicts-with-itself.mjs).
+- [A device listed an edit with no mark](check-of-restores-blames-a-create-that-is-sent-again.md), in the check of restores with seed 71004.
+- [A Go device did not finish `Sync` in two minutes](go-sync-outlasts-three-restores.md), in another run with that seed.
+- [A write to a moving job's sum had a conflict with itself](notice-of-a-total-stays-after-the-next-total.md), in the check of promises with seed 15579.
 
 ## With no script
 

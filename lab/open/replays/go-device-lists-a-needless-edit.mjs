@@ -1,4 +1,4 @@
-// In season 70005.1 of ordinary use, Go and Kotlin devices list six edits that the check takes for needless, which is over its limit.
+// In season 70005.1 of ordinary use, Go and Kotlin devices list six needless edits, which is over the check's limit.
 // It takes three minutes. Written by a model.
 import { TSX, replay } from "./lib/replay.mjs";
 

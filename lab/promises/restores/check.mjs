@@ -204,7 +204,12 @@ export function check(record) {
           `${where}: ${space} ${detail}`,
         );
     if (x.setAside.length) wrong("D78", "a lost edit waits to be sent again", where);
-    if (queued.includes(null)) wrong("P3", "a device holds an edit that nobody made", where);
+    if (queued.includes(null))
+      wrong(
+        "P3",
+        "a device holds an edit that nobody made",
+        `${where}: ${JSON.stringify(x.unmarked)}`,
+      );
     if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
     for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
       if (!mobile(key) && !mayBeLost(key, x.t))

@@ -60,11 +60,24 @@ const keyOf = (edit) => edit.ops.find((op) => op.collection === "marks")?.id,
       ]),
     ),
   queues = () => ({
-    pending: db.pending.filter((edit, i, all) => !isAheadOfRetry(edit, all[i + 1])).map(keyOf),
+    pending: pendingSaves().map(keyOf),
     setAside: db.setAside.map(keyOf),
     rejected: db.rejected.map((x) => [keyOf(x), x.code]),
     restores: db.details.restores,
+    unmarked: [...pendingSaves(), ...db.setAside, ...db.rejected].find((edit) => !keyOf(edit)),
   });
+// A restore makes such a create pending again, but not a retry that was rejected. So each launch knows those that were seen ahead of one.
+const aheadFile = `${o.dir}/devices/${a}.ahead`,
+  ahead = new Set(fs.readFileSync(aheadFile, { encoding: "utf8", flag: "a+" }).split("\n"));
+function pendingSaves() {
+  return db.pending.filter((edit, i, all) => {
+    if (!ahead.has(edit.key) && isAheadOfRetry(edit, all[i + 1])) {
+      fs.appendFileSync(aheadFile, `\n${edit.key}`);
+      ahead.add(edit.key);
+    }
+    return !ahead.has(edit.key);
+  });
+}
 // Whole views would fill the disk, so the device judges each at once, and records only the result and its own marks.
 function read(more) {
   const all = Object.entries(views());
@@ -134,6 +147,7 @@ async function repeat() {
         .map((x) => x.id);
     log("retry", { keys: [keyOf(edit)], saw });
     await edit.retry().catch((e) => log("unretried", { key: keyOf(edit), code: e.code }));
+    pendingSaves();
   }
 }
 
