@@ -2087,3 +2087,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [The check of restores blamed the SDK's own create when a restore made it pending again](check-of-restores-blames-a-create-that-is-sent-again.md)
 - [A Go device does not finish `Sync` in two minutes, in the check of restores](go-sync-outlasts-three-restores.md)
 - [The notice of a typed total stays after the next total has closed its conflict](notice-of-a-total-stays-after-the-next-total.md)
+- [A released edit can still start a sum from an outdated value](released-edit-starts-a-sum-from-an-outdated-quote.md)
+- [Three faults in a program's retries after a torn restore](retries-of-programs-after-a-torn-restore.md)
+- [In a rolling upgrade, work can outrun the lease that its node owes](work-outruns-an-owed-lease-in-a-rolling-upgrade.md)

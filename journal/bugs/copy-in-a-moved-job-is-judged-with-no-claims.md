@@ -12,3 +12,5 @@ It was wrong the other way too. Under a rule such as `unless: '!has(auth.temp)'`
 **The test** is `TestACopyInAMovedJobIsJudgedByTheFieldsThatItsWriterWasSent`.
 
 **What it costs.** Two bytes in each such doubt, and one or two more for each hidden slot.
+
+**Review.** Another model had a lead, and a user from whom quotes are hidden, each copy one into a moved job, on a real node, under a positive and a negative `unless`. Ten stories of each went on with a rename, a copied field, further moves, a move home, a delete or a kill. The colleague got the lead's file all 20 times, and the other's never.

@@ -11,3 +11,5 @@
 **The test** is `TestNoEditWaitsForALeaseThatItsLeaderMayBeTooOldToGive`.
 
 **What it costs.** During an upgrade, a download may end a moment before its lease is stored, and a node pays about one owed lease a second to each shard unless its subject returns.
+
+**Review.** Another model had users download during rolling upgrades of three real nodes, and return with narrower tokens. Work on a whole copy was applied if they returned at once, or a while after the leader had changed. But [it can be refused just after that change](work-outruns-an-owed-lease-in-a-rolling-upgrade.md). Work on a part was refused in some spaces, which fits the guide's warning about a last sync under 0.4.

@@ -13,3 +13,5 @@
 **The test.** `TestARestoreErasesAJobOfWhichOnlyAFormerSpaceHasKeptTheErasure`, which failed before the fix. The story then passed four times on real nodes.
 
 **What it costs.** One more reading of every seat, at the end of a restore or a recovery. The list gives such an erasure the time of the recovery, and neither a subject nor an epoch.
+
+**Review.** Another model looked for erasures that the new step would announce needlessly. On a real node, 25 stories mixed erasures of jobs and notes with moves, deletes and reused ids, written by this release and again by 0.4. Two restores in a row changed nothing in the list of erasures, the export or the files.

@@ -13,3 +13,6 @@ We first did so for a typist who had been offline too. An existing test refused 
 **Test.** `TestALateStartDoesNotUndoAValueThatWasTypedOverANewerOne` in `model/resolve`, for a sum, a text and a set, after a hold and after a restore.
 
 **Cost.** The formula is evaluated once more, only for a late first write whose start differs. If the field has had nothing but increments it still starts from hers, as with no hold, so a release can move the total by more than her addition.
+
+**Review.** Another model played 13 stories of a sum, a text and a set on a real node, and again on release 0.4. The fix held with increments before and after the typed value, and on a moved job. It does not cover [a program's figure, or an input that has changed back](released-edit-starts-a-sum-from-an-outdated-quote.md).
+If the typist's edit is held too, or was typed before the late write arrived, the total is also -343. The first has a conflict, and the second is so with no hold. Restores were not played.

@@ -13,3 +13,5 @@ The note is needed because a retry of a request that was never answered has no `
 **The test** is the story "its new are equal" of `TestAProgramGetsAGapAtAnEditThatAnotherSpaceHasLost`, in `internal/ops/backup`.
 
 **What it costs.** A program that keeps its edits, but not their places, is led past such a lost edit too. Without `former` that edit would have been rejected as `overtaken`.
+
+**Review.** Another model read this fix, and had 480 programs that keep no edits go on from their gaps. None lost a new edit that was answered as applied, where 90 did on release 0.4. Their edits were never equal. See also [what it found](retries-of-programs-after-a-torn-restore.md).

@@ -13,3 +13,5 @@ meets the gap on the way, the error has the verdicts so far.
 **The test** is the story "it retries" of `TestAProgramGetsAGapAtAnEditThatAnotherSpaceHasLost`, in `internal/ops/backup`.
 
 **What it costs.** A request that begins with a retry can have its new edits applied before the program hears of the gap, which then comes with the next request.
+
+**Review.** Another model had 960 programs retry unanswered requests after a torn restore, with new edits behind them. None of the 480 that kept their edits lost or doubled one, where 80 lost one on release 0.4. It reached the gap in the middle of a run 25 times, with a job that was moving, and the verdicts so far were right. It found [three faults](retries-of-programs-after-a-torn-restore.md), of which one counts an edit twice.
