@@ -18,6 +18,8 @@ We played that seed four more times and kept the records. These figures are from
 
 The last two ran at a load average of up to 337. So a call can last 114 s, across all three restores, and then return. Every call returned, and all four runs passed. In the slowest, no device of the TypeScript SDK finished a sync between 16 and 220 s, so the wait is not peculiar to Go.
 
+One run of each seed with all its processes on one core passed too. Their longest calls took 38 and 34 s, and each spanned a restore.
+
 **What is not known.** The failed call was not left to finish, and we have no stacks for seed 51033. So a rare hang is not ruled out, although nothing points to one. We did not measure where the time goes after the last restore.
 
 **Why it is open.** To count the two minutes from the last restore would loosen the check on quiet cores too, so we left it as it is.
