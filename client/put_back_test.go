@@ -128,3 +128,20 @@ func TestAFormThatGoesOnFromItsCopyOfAnEntryLeavesAColleaguesCopyAlone(t *testin
 	must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "to", Base: base, Set: set}))
 	c.has("to", "120 abc", "30 abc")
 }
+
+func TestAFormThatGoesOnFromItsCopyOfAnEntryLeavesAFilteredCopyAlone(t *testing.T) {
+	t.Parallel()
+	c := &crew{ownWorld: worldOf(t, `{create: jobs, fields: {steps: {type: list, of: {note: string}}}}`, `{filter: jobs.steps, where: 'note != "done"'}`)}
+	c.ana, c.hers = c.open(c.config(2, client.NewMemory()))
+	c.bo, c.his = c.open(c.config(1, client.NewMemory()))
+	steps := func(note string) fields { return fields{"steps": []any{fields{"id": "s", "note": note}}} }
+	must.Get(c.his.Create(jobs, "from", steps("template")))
+	must.Get(c.his.Create(jobs, "to", steps("done")))
+	c.sync(c.bo, c.ana)
+	saveSteps(t, c.hers, "to", fields{"id": "s", "note": "hers"})
+	must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "to", Base: steps("hers"), Set: steps("changed")}))
+	c.sync(c.ana, c.bo)
+	if hers := stepsIn(c.hers, "to"); len(hers) != 1 || hers[0].(fields)["note"] != "changed" || len(stepsIn(c.his, "to")) != 2 {
+		t.Errorf("the steps are %v, and not one that is done and one that is changed", stepsIn(c.his, "to"))
+	}
+}

@@ -2090,3 +2090,6 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A released edit can still start a sum from an outdated value](released-edit-starts-a-sum-from-an-outdated-quote.md)
 - [Three faults in a program's retries after a torn restore](retries-of-programs-after-a-torn-restore.md)
 - [In a rolling upgrade, work can outrun the lease that its node owes](work-outruns-an-owed-lease-in-a-rolling-upgrade.md)
+- [A writer that went on from its own copy of an entry changed one that its version filters out](form-goes-on-in-a-filtered-copy-of-an-entry.md)
+- [A row that is deleted twice while its record is hidden comes back](row-that-is-deleted-twice-while-hidden-comes-back.md)
+- [Write-back undid a sum's fall to 0 in a column that had been swapped for its copy](source-undoes-a-fall-to-zero-in-a-swapped-column.md)

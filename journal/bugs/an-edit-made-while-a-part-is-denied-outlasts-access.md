@@ -11,3 +11,5 @@
 **Tests.** "so do those made meanwhile" in `js/client/test/dropped-history.test.ts`.
 
 **Cost.** The denial of a space that was never downloaded now reads the queue once.
+
+**Review.** Another model had a user be denied, sign out, or both, on a tablet with no copy of the space. A colleague's pending and applied edits survived, and the space came down once access did, as with release 0.4. It played no restore.

@@ -11,3 +11,5 @@
 **Test.** `TestAFormThatGoesOnFromItsCopyOfAnEntryLeavesAColleaguesCopyAlone` in [put_back_test.go](../../client/put_back_test.go).
 
 **Cost.** None. A copy's id is still derived from the original's, so two Go or HTTP writers who copy one entry unaware of each other make one entry, with conflicts, as in release 0.4.
+
+**Review.** Another model found that the first copy could be [one that the writer's version filters out](form-goes-on-in-a-filtered-copy-of-an-entry.md), and mended that. If a colleague restores an earlier copy between two saves, the second still goes to that copy, with a conflict. Release 0.4 sent such a change to the template.

@@ -13,3 +13,5 @@
 **Cost.** If a colleague's addition arrives first, unseen, the recount replaces it, with a conflict. Release 0.4 did the same.
 
 **What is open.** The SDK gives -4, as it did in release 0.4: `lab/open/native/sdk-takes-a-removed-entrys-sum-away-twice.mjs`. `OpBuilder.arrive` would have to leave out the base of a removed entry's sums, and the core's size guard has no room for that.
+
+**Review.** Another model had a Go device remove an entry and add it again with the same figure, another, 0 and null, before and after a colleague's addition. The addition counted, or had a conflict, every time.

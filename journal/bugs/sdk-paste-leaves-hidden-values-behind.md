@@ -11,3 +11,5 @@
 **Test.** "A paste takes along the work that only a newer version shows", in [put-back.test.ts](../../js/client/test/put-back.test.ts).
 
 **Cost.** A few bytes of the core, within its guard.
+
+**Review.** Another model pasted a whole entry, and one that left fields out, after a colleague had changed a shown field, a sum, a hidden field or a nested list. His work stayed or had a conflict every time, and the SDK and the Go client agreed.

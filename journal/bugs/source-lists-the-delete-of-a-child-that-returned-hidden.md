@@ -15,3 +15,5 @@
 **The tests.** The one that failed keeps its checks, and now also restores the job. Its create is no longer refused, so `TestARowThatIsDeletedWhileItsRefusedCreateWaitsStopsNoOther` guards [its first bug](source-sends-an-edit-to-no-space.md). `TestTheDeleteOfAHiddenChildIsOwedThoughItsParentHasARow` has no restore of the cluster.
 
 **The cost.** Such a delete is no longer listed, although its parent still is. A row that is inserted again while its record is hidden is listed until the parent is restored.
+
+**Review.** Another model played eight stories of a hidden child whose row is deleted, with and without write-back, a kill of the source, a restore of the job while that was down, and `--copy-again`. Seven ended rightly every time, with a conflict for any work on the child. [A row that is inserted and deleted again comes back](row-that-is-deleted-twice-while-hidden-comes-back.md), which it did not just before this fix.

@@ -13,3 +13,5 @@
 **The test** is `TestColumnsThatHaveASumsFigureByChanceDoNotSwellTheShadows`.
 
 **The cost.** A copy of a sum's column that was added before the source last compared the tables may have no proof, and a change to it is then a conflict. Newly added columns of zeros still cost about 50 bytes a row for each sum at 0, until the next comparison.
+
+**Review.** Another model found that the first half of this fix [undid the office's changes](source-undoes-a-fall-to-zero-in-a-swapped-column.md), and took it out. The state has no such numbers now, and a table's last 16 columns are watched, however old. The run above leaves 4,272 bytes. The test's first limit went from 0 twins to 16.

@@ -20,7 +20,7 @@
 
 **The tests** are in `twins_test.go`. Two of them show that a copy which has fallen behind, and a column that was dropped earlier, prove nothing.
 
-**The cost.** The stream compares each sum with the unused columns that are newer than the last copy, and a comparison for a new sum's column reads the slot once more.
+**The cost.** The stream compares each sum with the unused columns behind it, among the table's last 16, and a comparison for a new sum's column reads the slot once more.
 A row without the proof still has a conflict: one whose copy fell behind or was null, one that another comparison has read since, and any after `--copy-again`.
 
 The first test failed now and then on a busy machine for that reason. It added its column before the source's first copy had ended, so that copy gave way and read the rows again. It now waits until the source follows.

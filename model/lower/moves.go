@@ -163,7 +163,9 @@ func (d *draft) nameCopies(w *wholeList) {
 		isNamed := func(other map[string]any) bool { return other["id"] == any(copied) }
 		for next := mintID(w.Shape, w.parent+"/"+id, 0); d.now().Record(w.Slot, next).Exists(); next = mintID(w.Shape, w.parent+"/"+next, 0) {
 			copied = next
-			if r := d.now().Record(w.Slot, next); r.IsLive() && r.Text(w.Link.Slot) == w.parent && !slices.ContainsFunc(w.base, isNamed) && !w.names(next) {
+			r := d.now().Record(w.Slot, next)
+			isListed := r.IsLive() && r.Text(w.Link.Slot) == w.parent && d.Meets(w.Shape, lens.Subject{ID: next, Record: r, Src: d.now()})
+			if isListed && !slices.ContainsFunc(w.base, isNamed) && !w.names(next) {
 				break
 			}
 		}

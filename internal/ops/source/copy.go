@@ -111,7 +111,7 @@ func (r *session) copyTables(ctx context.Context) error {
 			return err
 		}
 	}
-	r.state.NewSums, r.state.Twins, r.state.Widths, r.swaps = nil, nil, r.tables.widths(), swaps{}
+	r.state.NewSums, r.state.Twins, r.swaps = nil, nil, swaps{}
 	if err := r.compareAfterCopy(ctx, slices.Sorted(maps.Keys(heads))); err != nil {
 		return err
 	} else if err := r.findDeleted(ctx, slices.Sorted(maps.Keys(heads))); err != nil {

@@ -253,8 +253,7 @@ func (r *session) follow(ctx context.Context) error {
 	chunks, news := make(chan chunk, 2*batchRows), make(chan news, roundRecords)
 	group, ctx := errgroup.WithContext(ctx)
 	from, feed, writer := r.state.Place, r.feedRequest(), r.state.Writer
-	r.stream.tables, r.stream.copied = r.tables, r.state.Copied
-	r.stream.sums, r.stream.widths = r.tables.sums(), r.state.Widths
+	r.stream.tables, r.stream.sums, r.stream.copied = r.tables, r.tables.sums(), r.state.Copied
 	r.stream.confirm(r.state.Confirmed)
 	group.Go(func() error { return r.stream.read(ctx, from, chunks) })
 	group.Go(func() error { return readFeed(ctx, r.Client, feed, writer, r.tables, news) })

@@ -94,8 +94,6 @@ type state struct {
 	Columns map[string]columnID `json:"columns,omitempty"`
 	// Twins has those that any row has had, until their columns have gone.
 	Twins []twin `json:"twins,omitempty"`
-	// Widths has, by collection, the number of each table's last column at that copy.
-	Widths map[string]int `json:"widths,omitempty"`
 	// Marks has, by collection, how each table stood at that copy.
 	Marks map[string]mark `json:"marks,omitempty"`
 	// WrittenBack has the collections that were written back at that copy.

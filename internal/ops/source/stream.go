@@ -91,7 +91,6 @@ type stream struct {
 	// pairings has, for each table, the twins that the sums may have.
 	pairings map[uint32][]pairing
 	sums     []string
-	widths   map[string]int
 }
 
 func connectStream(ctx context.Context, s *Source, db *store) (*stream, error) {
@@ -292,7 +291,7 @@ func (s *stream) layOut(m *pglogrepl.RelationMessage) error {
 			return fmt.Errorf("%s of %s: %w", c.name, t.name, errColumnsChanged)
 		}
 	}
-	s.layouts[t.oid], s.pairings[t.oid] = layout, t.pairings(names, s.sums, s.widths)
+	s.layouts[t.oid], s.pairings[t.oid] = layout, t.pairings(names, s.sums)
 	return nil
 }
 

@@ -38,30 +38,19 @@ func (m mapping) sums() (paths []string) {
 	return paths
 }
 
-// widths returns the number of each table's last column, by collection.
-func (m mapping) widths() map[string]int {
-	widths := map[string]int{}
-	for _, t := range m {
-		for _, c := range t.all {
-			widths[t.shape.Name] = max(widths[t.shape.Name], int(c.number))
-		}
-	}
-	return widths
-}
-
 // watchedColumns is how many of a table's last columns may be twins.
 const watchedColumns = 16
 
-// pairings pairs each of some sums with the unused columns behind it that are newer than the last copy, since a column is always added last.
-// To take all would swell each shadow of a wide table, in which many figures are 0.
-func (t *table) pairings(names, sums []string, widths map[string]int) (pairs []pairing) {
+// pairings pairs each of some sums with the unused columns behind it, since a column is always added last.
+// To take more than the last few would swell each shadow of a wide table, in which many figures are 0.
+func (t *table) pairings(names, sums []string) (pairs []pairing) {
 	for _, c := range t.used {
 		sumAt := slices.Index(names, c.name)
 		if sumAt < 0 || !slices.Contains(sums, t.pathOf(c)) {
 			continue
 		}
 		for at := max(sumAt+1, len(names)-watchedColumns); at < len(names); at++ {
-			if other := t.column(names[at]); other == nil || int(other.number) > widths[t.shape.Name] && !slices.Contains(t.used, other) {
+			if !slices.Contains(t.used, t.column(names[at])) {
 				pairs = append(pairs, pairing{twin{t.pathOf(c), names[at]}, sumAt, at})
 			}
 		}
@@ -172,7 +161,7 @@ func (r *swapReader) read(data []byte) error {
 	case *pglogrepl.RelationMessage:
 		if t := r.tables.find(func(t *table) bool { return t.oid == m.RelationID }); t != nil {
 			names := r.stream.namesIn(m)
-			pairs := slices.DeleteFunc(t.pairings(names, r.state.NewSums, r.state.Widths), func(p pairing) bool { return !r.tables.lacksColumn(p.twin) })
+			pairs := slices.DeleteFunc(t.pairings(names, r.state.NewSums), func(p pairing) bool { return !r.tables.lacksColumn(p.twin) })
 			r.layouts[t.oid] = swapLayout{t, names, pairs}
 		}
 	case *pglogrepl.InsertMessage:

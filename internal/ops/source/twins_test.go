@@ -79,10 +79,26 @@ func TestColumnsThatHaveASumsFigureByChanceDoNotSwellTheShadows(t *testing.T) {
 	w.hears("following")
 	w.sql("UPDATE wo SET minutes = 0")
 	w.passes()
-	w.selects("0", mostTwins)
+	w.selects("16", mostTwins)
 
-	t.Log("of those that are newer than the copy, only the last are watched")
+	t.Log("only the last are watched")
 	addZeros("new")
 	w.sql("UPDATE wo SET title = 'Changed'")
 	w.selects("16", mostTwins)
+}
+
+func TestACopyOfASumsColumnMayBeOlderThanTheLastComparison(t *testing.T) {
+	w := newWorld(t)
+	w.sql("ALTER TABLE wo ADD wide int")
+	stop := w.follow(w.source())
+	w.hears("following")
+	w.sql("UPDATE wo SET wide = minutes")
+	w.selects("4", "SELECT count(*) FROM shapeshift_source.shadows WHERE data::jsonb ? 'twins'")
+	stop()
+	w.books("j1", 90)
+	w.sql(swapMinutes)
+	w.sql("UPDATE wo SET minutes = minutes - 10")
+	w.start()
+	w.selects("90 0 0 0", allMinutes)
+	w.hasConflicts(0)
 }
