@@ -13,3 +13,5 @@ The first guesses were the judge, and recent changes to sums. The trace hid the 
 **Test.** `TestARepairOpensNoConflictThatOnlyOtherRulesWouldHaveOpened` in `model/resolve`.
 
 **Cost.** The repair of such a record replays its history three times, and not once. Other repairs compare two lists of conflicts.
+
+**Review.** Another model read the change, and played two random stories of 150 records with an amended lens, with and without an upgrade from 0.4. No record was wrong without a conflict, and the counts without an upgrade were those of the code before the fix. Those stories have no typed sums, so they show only that other repairs are unharmed.

@@ -12,4 +12,4 @@
 
 **Cost.** None. A copy's id is still derived from the original's, so two Go or HTTP writers who copy one entry unaware of each other make one entry, with conflicts, as in release 0.4.
 
-**Review.** Another model found that the first copy could be [one that the writer's version filters out](form-goes-on-in-a-filtered-copy-of-an-entry.md), and mended that. If a colleague restores an earlier copy between two saves, the second still goes to that copy, with a conflict. Release 0.4 sent such a change to the template.
+**Review.** Another model found that the first copy could be [one that the writer's version filters out](form-goes-on-in-a-filtered-copy-of-an-entry.md), and mended that. If a colleague restores an earlier copy between two saves, the second still goes to that copy, with a conflict. Release 0.4 sent such a change to the template. See [the script](../../lab/open/native/save-of-a-copied-entry-goes-to-an-earlier-copy-that-was-restored.mjs).
