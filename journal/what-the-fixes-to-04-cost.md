@@ -14,6 +14,16 @@ Each pair ran in turn, three times, on a quiet machine of 32 cores. The fixes we
 
 The ranges overlap, so this shows no cost and no gain. The later commit also has the speed work that followed release 0.4, which could hide a small cost.
 
+The last round of fixes was timed in the same way.
+
+| | Before it (`a61c5d20`) | After (`777124e5`) |
+|---|---|---|
+| Time to synced, p99 | 274, 274, 172 ms | 124, 115, 147 ms |
+| The nodes' CPU | 47.8, 43.6, 36.7 s | 36.3, 39.3, 36.7 s |
+| Violations, in about 578,000 edits a run | 0 | 0 |
+
+That shows no cost. We claim no gain, since the same load has given 142 to 239 ms on one build.
+
 ## A leader, and the PostgreSQL source
 
 These compare the commits just before and after the fixes, `93b89bca` and `caf17323`.

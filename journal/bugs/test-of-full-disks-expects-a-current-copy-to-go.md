@@ -9,4 +9,4 @@ We read this from the status and the rule. One directed story with small writes 
 
 **The fix.** The test was wrong to expect that departure. It now replaces all three nodes, as the operator in [the bug that it guards](shard-cannot-leave-full-disks.md) did, and waits for both later ones to go. Its limits are the same. It passed 72 runs, and still fails with that bug put back.
 
-**Review.** A second model read the change. The test is looser in one way: it would now pass if the waiting writes, or the second node's departure, needed all three nodes to be replaced. A copy that waits for those writes before the third replacement passed 12 runs, so that line could be added. No test shows that the second node goes at the next write.
+**Review.** A second model read the change. The test is looser in one way: it would now pass if the waiting writes, or the second node's departure, needed all three nodes to be replaced. A copy that waits for those writes before the third replacement passed 12 runs, and the test now has that line. No test shows that the second node goes at the next write.

@@ -432,8 +432,9 @@ func TestAShardMovesOffFullDisksWhileWritesWait(t *testing.T) {
 		})
 	}
 	f.awaitStatus("the new node to lead", func(s cluster.Status) bool { return s.Placement[0].Leader == address(3) })
-	// The last full node may have missed those writes. The second then stays until three others have them.
 	f.replace(1, 4)
+	writers.Wait()
+	// The last full node may have missed those writes. The second then stays until three others have them.
 	f.replace(2, 5)
 	f.awaitGone(1)
 	f.awaitGone(2)
