@@ -20,6 +20,7 @@ Each is `bash .ci/run` in a fresh clone, on 32 cores. A crowded machine had othe
 | `a61c5d20` | CI's own | Passed in 17 minutes | |
 | `d5ed0618` | Shared, at a load average of 100 to 300 | Failed in 12 minutes | A new test of a swapped sum column altered its table before the source's first copy had ended |
 | `a5a1e127` | Shared, at a load average of 80 to 300 | Failed in 13 minutes | A change to resent edits failed a test of the source every time, since that package had not been run. [The test of full disks was wrong](bugs/test-of-full-disks-expects-a-current-copy-to-go.md). The SDK's killed process ran out of time: its log has a steady 118 durable writes in 85 s on the shared disk, so it was no hang |
+| `842fcc14` | Shared, at a load average of 50 to 430 | Passed in 22 minutes | |
 
 ## The second run
 

@@ -2093,3 +2093,4 @@ Each file says what was tried. [The known issues](../../docs/known-issues.md) sa
 - [A writer that went on from its own copy of an entry changed one that its version filters out](form-goes-on-in-a-filtered-copy-of-an-entry.md)
 - [A row that is deleted twice while its record is hidden comes back](row-that-is-deleted-twice-while-hidden-comes-back.md)
 - [Write-back undid a sum's fall to 0 in a column that had been swapped for its copy](source-undoes-a-fall-to-zero-in-a-swapped-column.md)
+- [Crews have a few needless conflicts through an upgrade](crews-have-needless-conflicts-through-an-upgrade.md)
