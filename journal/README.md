@@ -409,3 +409,4 @@ Each entry describes the system as it was when the entry was written, figures in
 - [A thousand restored histories](a-thousand-restored-histories.md)
 - [Edits that another space has lost](edits-that-another-space-has-lost.md)
 - [The source's law, with real kills](the-sources-law-with-kills.md)
+- [The last check of release 0.5](last-check-of-release-05.md)

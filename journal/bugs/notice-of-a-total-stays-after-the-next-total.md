@@ -12,5 +12,6 @@ The judge gives a notice the values of the server's conflict between the same ed
 
 **How sure that is.** The run's data were not kept. Its one line fits the script in each respect: only a device had the conflict, that device follows two crews of four, the job was one that moves, and both values were missing. [The replay](../../lab/open/replays/write-to-a-sum-conflicts-with-itself.mjs) plays that run again.
 The script also fails with the server of a61c5d203. On release 0.4 it cannot be played, since she is never told of the open conflict.
+[A later run](../last-check-of-release-05.md#a-closed-conflict-stays-listed), `make promises-hardware SEED=505121`, failed in the same way and kept its data, which show this cause.
 
 **Why it is open.** A fix must carry the end of a conflict to the space that got its notice. That is a new message between spaces, which needs a gate, and there was no time to test one.
